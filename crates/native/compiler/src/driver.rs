@@ -128,6 +128,12 @@ fn loose_bounds(link: &[String]) -> Vec<String> {
         .concat()
 }
 
+/// No assembler reads what LLVM writes for a record that goes with its table. Such a unit keeps all its tables.
+fn writes_assembly(argument: &OsString) -> bool {
+    let name = argument.to_str().and_then(|it| it.split('=').next()).unwrap_or_default();
+    ["-S", "-save-temps", "--save-temps", "-fno-integrated-as", "-no-integrated-as"].contains(&name)
+}
+
 fn refuse_rival_sanitizers(jobs: &[Vec<String>]) -> Result<(), Error> {
     let is_used = |name: &str| {
         jobs.iter().flatten().any(|word| {
@@ -164,7 +170,8 @@ pub fn command(
     if arguments.iter().any(|it| it == "-ffunction-sections") {
         clang.env("CORDON_FUNCTION_SECTIONS", "");
     }
-    if arguments.iter().any(|it| it == "-fdata-sections") {
+    if arguments.iter().any(|it| it == "-fdata-sections") && !arguments.iter().any(writes_assembly)
+    {
         clang.env("CORDON_DATA_SECTIONS", "");
     }
     clang.arg("--start-no-unused-arguments").args(BEFORE).args(EXEMPTIONS).arg(plugin);
@@ -191,7 +198,7 @@ pub fn command(
     }
     let is_library = link.iter().any(|word| LINKS_LIBRARY.contains(&&**word));
     if is_library || runtime.is_some() {
-        for argument in wraps::redirect(link, is_library)? {
+        for argument in wraps::redirect(link, folder, is_library)? {
             clang.arg("-Xlinker").arg(argument);
         }
     }

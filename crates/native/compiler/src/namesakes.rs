@@ -20,28 +20,33 @@ fn values<'a>(short: &'a str, long: &'a str, link: &'a [String]) -> impl Iterato
     given.chain(link::values_of(long, link))
 }
 
-fn shared_libraries(link: &[String], folder: &Path) -> Vec<PathBuf> {
+/// What `nm` lists with these options for the job's libraries of one kind, which is `.so` or `.a`.
+pub(crate) fn list_libraries(
+    kind: &str,
+    options: &[&str],
+    link: &[String],
+    folder: &Path,
+) -> Result<String, Error> {
     let search = |name: &str| {
-        let file = name.strip_prefix(':').map_or_else(|| format!("lib{name}.so"), str::to_owned);
+        let file = name.strip_prefix(':').map_or_else(|| format!("lib{name}{kind}"), str::to_owned);
         values("-L", "library-path", link)
             .map(|it| folder.join(it).join(&file))
             .find(|it| it.is_file())
     };
-    let named = link.iter().filter(|word| word.ends_with(".so") || word.contains(".so."));
-    values("-l", "library", link)
-        .filter_map(search)
-        .chain(named.map(|it| folder.join(it)))
-        .collect()
+    let versioned = format!("{kind}.");
+    let named = link.iter().filter(|word| word.ends_with(kind) || word.contains(&versioned));
+    let files =
+        values("-l", "library", link).filter_map(search).chain(named.map(|it| folder.join(it)));
+    // It fails if one of the files is a script for the linker, but still lists the others.
+    let listed = Command::new("nm").args(options).args(files).output().map_err(Error::run("nm"))?;
+    Ok(String::from_utf8_lossy(&listed.stdout).into_owned())
 }
 
 /// The runtime for the job `link`. It keeps to itself each wrapper that has the name of such a variable.
 pub(crate) fn give_way(runtime: PathBuf, link: &[String], folder: &Path) -> Result<PathBuf, Error> {
-    let mut nm = Command::new("nm");
-    nm.args(["-DPp", "--defined-only", "--without-symbol-versions"])
-        .args(shared_libraries(link, folder));
-    // It fails if one of the files is a script for the linker, but still lists the others.
-    let listed = nm.output().map_err(Error::run("nm"))?.stdout;
-    let variables = link::names_in(&String::from_utf8_lossy(&listed), &['B', 'D', 'R', 'V', 'u']);
+    let options = ["-DPp", "--defined-only", "--without-symbol-versions"];
+    let listed = list_libraries(".so", &options, link, folder)?;
+    let variables = link::names_in(&listed, &['B', 'D', 'R', 'V', 'u']);
     let names = &variables & &link::functions([&runtime])?;
     if names.is_empty() {
         return Ok(runtime);

@@ -413,3 +413,52 @@ fn a_running_function_is_not_handed_the_addresses_of_its_own_fields() {
     let (short, long) = (lines(50), lines(100));
     assert!(long < short * 22 / 10, "twice the source takes {long} lines for {short}");
 }
+
+#[test]
+fn a_wrapper_is_taken_from_an_archive() {
+    let folder = Folder::new();
+    folder.write("reader.c", "long __wrap_read(void) { return 7; }");
+    folder.write(
+        "counter.c",
+        "int count; void *__real_malloc(long);
+        void *__wrap_malloc(long bytes) { return count++, __real_malloc(bytes); }",
+    );
+    folder.write("reads.c", "long read(); int main(void) { return read(-1, 0, 0) != 7; }");
+    folder.write(
+        "allocates.c",
+        "#include <stdlib.h>\nint main(void) { void *volatile block = malloc(1); }",
+    );
+    // An object from an earlier `cordon cc` names only the stand-in.
+    folder.run("clang-19 -w -c reader.c counter.c");
+    folder.run("clang-19 -w -c -Dread=cordon_logged_read reads.c -o earlier.o");
+    folder.run("ar rcs libmocks.a reader.o counter.o");
+    let mut broken = Vec::new();
+    for linker in ["bfd", "lld-19"] {
+        for files in [
+            "reads.c libmocks.a -Wl,--wrap=read,--wrap=recv",
+            "earlier.o -L. -lmocks -Wl,--wrap=read",
+            "allocates.c libmocks.a -Wl,--wrap=malloc",
+        ] {
+            let line = format!("-w -O2 -fuse-ld={linker} {files}");
+            folder.compile(&line);
+            if !Command::new(folder.path("a.out")).status().unwrap().success() {
+                broken.push(line);
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn a_table_in_its_own_section_survives_an_assemblers_text() {
+    let folder = Folder::new();
+    folder.write(
+        "table.c",
+        r#"const char *words[] = {"", ""}; int main(int count, char **all) { return *words[count]; }"#,
+    );
+    folder.compile("-fdata-sections -S table.c");
+    for line in ["table.s", "-save-temps table.c", "-fno-integrated-as table.c"] {
+        folder.compile(&format!("-fdata-sections {line}"));
+        succeeds(&mut Command::new(folder.path("a.out")));
+    }
+}
