@@ -213,7 +213,12 @@ impl Agent {
 
     /// Skips messages until `pick` takes one.
     pub fn wait_for<T>(&mut self, pick: impl FnMut(ToAgent) -> Option<T>) -> T {
-        std::iter::from_fn(|| self.receive()).find_map(pick).expect("the sidecar has ended")
+        let since = Instant::now();
+        // Signs of life keep a read from timing out.
+        std::iter::from_fn(|| self.receive())
+            .inspect(|_| assert!(since.elapsed() < PATIENCE, "the message never came"))
+            .find_map(pick)
+            .expect("the sidecar has ended")
     }
 
     pub fn armed(&mut self) -> Armed {
