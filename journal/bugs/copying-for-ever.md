@@ -16,4 +16,4 @@ A review of the limits in the manual and the journal listed it.
 
 **What is left.** The member still says `copying` if no f+1 members have one and the same input, and it reproduces none of theirs. That answer is true, since nothing then tells it a true copy from a liar's. With over f members that cannot reproduce an input no block is cumulative, which only slows a catch-up.
 
-**Tests.** The simulator's `a_member_that_cannot_reproduce_some_evidence_keeps_it_and_stops_copying`, and its expected failure `a_member_that_cannot_reproduce_the_last_copy_of_some_evidence_stops_copying`.
+**Tests.** The case `disks/evidence_that_a_member_cannot_replay.py`, the simulator's `a_member_that_cannot_reproduce_some_evidence_keeps_it_and_stops_copying`, and its expected failure `a_member_that_cannot_reproduce_the_last_copy_of_some_evidence_stops_copying`.
