@@ -1,6 +1,6 @@
 # On a hung disk, a revocation stopped the agent's engine
 
-Ids: core-7. Partly fixed.
+Ids: core-7. Fixed.
 
 An independent test of the core found it.
 
@@ -16,6 +16,6 @@ The engine waits up to 50 ms for a read, and for none while one is late. Not wai
 
 **Cost.** Each read for a peer takes two switches between threads, and a host that has made one keeps one more thread. That was not measured.
 
-**What is left.** A roster of over 120,000 hosts stays on the disk, and the engine reads it itself. That has no test. A thread for those reads would not end the hang, since a block that names a founder cannot be applied without its record. Only [keeping the roster in memory](large-roster-on-disk.md) would, at 70 MB for 500,000 hosts. Neither was built.
+A roster of over 120,000 hosts stayed on the disk, and the engine read it itself. A thread for those reads would not have ended the hang, since a block that names a founder cannot be applied without its record. So every roster now stays in memory, and [the reader](large-roster-on-disk.md) is gone. That costs 70 MB on each machine of a fleet with 500,000 founders, where a whole agent should take 50.
 
-**Tests.** The cases `disks/lift_on_a_hung_disk.py` and `disks/read_on_a_hung_disk.py`, and `a_pruned_copy_is_renamed_by_the_next_write_and_not_by_its_adoption`. Two cases about a stuck engine had used this bug as their trigger, and now hold the engine's thread with `ptrace`.
+**Tests.** The cases `disks/lift_on_a_hung_disk.py` and `disks/read_on_a_hung_disk.py`, `a_very_large_roster_is_never_read_from_the_disk_again`, and `a_pruned_copy_is_renamed_by_the_next_write_and_not_by_its_adoption`. Two cases about a stuck engine had used this bug as their trigger, and now hold the engine's thread with `ptrace`.

@@ -56,7 +56,7 @@ With names it is 70 MB. The agent kept all of that in a memfd, and each name as 
 | Read and check a chunk at a time | Reasoned: every lookup could then fail, inside code that must be deterministic |
 | **Map the cache's copy from the disk, if it is over 16 MB** | None that the kernel cannot take back |
 
-The price was that a read error could kill an agent of such a fleet, so it [now uses `pread`](../bugs/large-roster-on-disk.md). Smaller rosters stay in memory.
+The price was that a read error could kill an agent of such a fleet, so it [then used `pread`](../bugs/large-roster-on-disk.md). That let a hung disk stop the engine, so [every roster now stays in memory](../bugs/lift-on-a-hung-disk.md), at 70 MB for 500,000 hosts.
 Names are read in place, a draw reads a table of two bytes a host, and a beacon or a join no longer makes a pass over the fleet.
 
 **Hosts that join later are still in memory, and in every checkpoint.** `cargo run --release -p cordon-sim --example turnover` replaces 1% of the fleet a day:

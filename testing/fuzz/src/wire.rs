@@ -27,7 +27,7 @@ thread_local! {
 
 fn link(host: u8) -> Link {
     let mut link = Link::new(HostId(host.into()), secret(host).link(), usize::MAX, Time::ZERO);
-    (0..).zip(&*ROSTER.hosts()).for_each(|(peer, record)| link.warm(HostId(peer), record.link()));
+    (0..).zip(ROSTER.hosts()).for_each(|(peer, record)| link.warm(HostId(peer), record.link()));
     link
 }
 

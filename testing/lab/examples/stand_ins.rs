@@ -43,8 +43,7 @@ fn serve(fleet: &Fleet, secret: &Secret, port: u16) -> Result<()> {
     setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
     enlarge_buffers(&socket, 64 << 20)?;
     let (operator, secret, mut links) = (HostId::of_operator(0), secret.link(), HashMap::new());
-    for (id, record) in
-        (0..).zip(&*fleet.roster().hosts()).filter(|it| it.1.address().port() == port)
+    for (id, record) in (0..).zip(fleet.roster().hosts()).filter(|it| it.1.address().port() == port)
     {
         let mut link = Link::new(HostId(id), secret.clone(), usize::MAX, Time::ZERO);
         fleet.link_key(operator).into_iter().for_each(|key| link.warm(operator, key));

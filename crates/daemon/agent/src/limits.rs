@@ -124,14 +124,6 @@ pub const NETWORK_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// and the witnesses that it deals with.
 pub const LINK_KEYS_CACHED: usize = 384;
 
-/// A larger roster, which has over 120,000 hosts, is read from the disk as it is needed. That of 500,000 takes 70 MB.
-pub const ROSTER_IN_MEMORY_BYTES_MAX: usize = 16 << 20;
-/// The agent remembers at least this many of its latest reads of such a roster, if each is this short.
-pub const ROSTER_READS_KEPT: usize = 2048;
-pub const ROSTER_READ_KEPT_BYTES_MAX: usize = 1024;
-/// After a read error, the roster is copied again at most this often.
-pub const ROSTER_COPY_AGAIN_AFTER: Duration = Duration::from_secs(2);
-
 /// Any host may send a candidate to a member, so a member has room for a whole fleet. Each key takes about 300 bytes.
 pub const LINK_KEYS_CACHED_BY_MEMBER: usize = 1 << 20;
 

@@ -15,5 +15,4 @@ pub mod overrides;
 pub mod peers;
 pub mod previous_agent;
 pub mod replace;
-pub(crate) mod roster_file;
 pub mod setup;

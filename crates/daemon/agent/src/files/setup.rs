@@ -7,7 +7,6 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -19,9 +18,6 @@ use cordon_link::LinkSecret;
 use cordon_sandbox::{Built, TrustedCopy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::files::roster_file::CopyOnDisk;
-use crate::limits::ROSTER_IN_MEMORY_BYTES_MAX;
 
 /// A host's or an operator's one secret, from which its signing key and its link key derive.
 #[derive(Clone)]
@@ -144,14 +140,7 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
 /// Like [`load_roster`], but uses a copy in the code cache, which the agents of a machine share.
 pub(crate) fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
     let copy = TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?;
-    let (bytes, digest) = (copy.as_ref().len(), copy.digest());
-    let mut roster = checked_roster(path, Bytes::from_owner(copy), fleet)?;
-    if bytes > ROSTER_IN_MEMORY_BYTES_MAX
-        && let Some(file) = CopyOnDisk::new(path, code_cache, digest)
-    {
-        roster.leave_in(Arc::new(file), bytes);
-    }
-    Ok(roster)
+    checked_roster(path, Bytes::from_owner(copy), fleet)
 }
 
 fn unreadable(roster: &Path) -> String {
@@ -250,5 +239,37 @@ mod tests {
     fn a_mistake_is_still_named_and_placed() {
         let error = parse_toml::<Config>("fleet = 'x'\n\ndetekt = 1.0").unwrap_err().to_string();
         assert!(error.starts_with("line 3: unknown field `detekt`"), "{error}");
+    }
+}
+
+#[cfg(test)]
+mod roster_tests {
+    use std::fs;
+    use std::sync::Arc;
+
+    use cordon_ledger::{Chain, Ed25519, HostId, HostRecord};
+
+    use super::*;
+    use crate::guard::tests::{OPERATOR, genesis_chain};
+
+    /// An engine that read these files would also wait for a disk that hangs.
+    #[test]
+    fn a_very_large_roster_is_never_read_from_the_disk_again() {
+        let (folder, small) = (tempfile::tempdir().unwrap(), genesis_chain());
+        let first = small.fleet().roster().hosts()[0];
+        let hosts = (0..=(16 << 20) / size_of::<HostRecord>())
+            .map(|id| first.moved_to(((0x0a00_0001 + id as u32).to_be_bytes(), 1).into()));
+        let hosts = Vec::from_iter(hosts);
+        let roster = sign_roster(small.fleet().genesis().clone(), &hosts, &OPERATOR).unwrap();
+        let (original, bytes) = (folder.path().join("roster"), roster.to_bytes());
+        fs::write(&original, &bytes).unwrap();
+
+        let loaded =
+            load_shared_roster(&original, &roster.id().to_string(), folder.path()).unwrap();
+        let chain = Chain::new(Arc::new(loaded), Arc::new(Ed25519));
+        fs::write(folder.path().join(format!("{}.copy", blake3::hash(&bytes))), b"").unwrap();
+        fs::write(&original, b"").unwrap();
+        assert_eq!(chain.fleet().get(HostId(100_000)), Some(hosts[100_000]), "core-7");
+        assert!(chain.fleet().roster().to_bytes() == bytes);
     }
 }

@@ -25,10 +25,10 @@ impl Chain {
                 self.services.in_force_at(*index).map(Subject::Signature)
             }
             Command::Allow(index) => self.services.revoked_at(*index).map(Subject::Signature),
-            Command::Update { host, .. } => fleet.record(*host).map(Subject::Record),
+            Command::Update { host, .. } => fleet.get(*host).map(Subject::Record),
             // The address is left out, or a host could escape its removal by moving.
             Command::Leave(host) | Command::Expel(host) => {
-                fleet.record(*host).map(|it| Subject::Identity(it.identity()))
+                fleet.get(*host).map(|it| Subject::Identity(it.identity()))
             }
             Command::Operator { name, .. } => {
                 operators.named(name).and_then(|it| operators.get(it)).map(Subject::Operator)

@@ -66,8 +66,7 @@ impl Rotation {
         let seed = fleet.genesis().seed;
         let mut hosts = drawn_hosts(fleet, seed);
         let substitutes = hosts.split_off(hosts.len().min(fleet.genesis().committee.into()));
-        let member =
-            |&host: &HostId| Some(SeatHolder { host, key: fleet.record(host)?.first_term() });
+        let member = |&host: &HostId| Some(SeatHolder { host, key: fleet.get(host)?.first_term() });
         let members = hosts.iter().filter_map(member).collect();
         let committee = Arc::new(Committee::new(Epoch(0), members));
         Self {

@@ -25,7 +25,7 @@ impl Fleet {
     pub fn granted(&self, join: &Join) -> Option<HostId> {
         let applicant = &join.applicant;
         self.named(&applicant.name).filter(|&host| {
-            self.record(host).is_some_and(|record| {
+            self.get(host).is_some_and(|record| {
                 record.identity() == applicant.identity && record.address() == applicant.address
             }) && applicant.supersedes.is_none_or(|seen| seen < self.changed_at(host))
         })
@@ -38,7 +38,7 @@ impl Fleet {
         check_host_name(&applicant.name)?;
         self.check_address(applicant.address)?;
         if let Some(host) = applicant.host {
-            let identity = self.record(host).map(|it| it.identity());
+            let identity = self.get(host).map(|it| it.identity());
             require(identity == Some(applicant.identity), REMOVED)?;
             require(
                 self.changed_at(host) <= applicant.seen,
@@ -71,8 +71,7 @@ impl Fleet {
     pub(crate) fn join(&mut self, at: LogIndex, join: &Join) {
         let Some((token, draw_number)) = self.state.tokens.spend(join) else { return };
         let applicant = &join.applicant;
-        if let Some((host, old)) = applicant.host.and_then(|host| Some((host, self.record(host)?)))
-        {
+        if let Some((host, old)) = applicant.host.and_then(|host| Some((host, self.get(host)?))) {
             return self.update(at, host, old.moved_to(applicant.address));
         }
         let datacenter = self.datacenter_named(&token.datacenter).unwrap_or_else(|| {
@@ -117,7 +116,7 @@ impl Fleet {
             "that host is not enrolled in that datacenter",
         )?;
         self.check_address(record.address())?;
-        self.check_distinct(record, self.record(host).as_ref())
+        self.check_distinct(record, self.get(host).as_ref())
     }
 
     /// Checks the address and the identity, unless they are as in the host's `old` record.

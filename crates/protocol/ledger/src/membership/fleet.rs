@@ -11,8 +11,8 @@ use crate::limits::FORMER_RECORDS_MAX;
 use crate::membership::index::{ChangeIndex, Indexed, Key};
 use crate::membership::retired::Retired;
 use crate::{
-    Batch, Command, Digest, Entry, Genesis, HostId, HostRecord, Installed, LinkKey, LogIndex,
-    Operators, PublicKey, Roster, Tokens,
+    Digest, Genesis, HostId, HostRecord, Installed, LinkKey, LogIndex, Operators, PublicKey,
+    Roster, Tokens,
 };
 
 /// The hosts, datacenters, operators and join tokens that a fleet has now.
@@ -148,33 +148,10 @@ impl Fleet {
         }
     }
 
-    /// The record of `host`, if it is enrolled and [the disk](crate::RosterFile) can give it now.
+    /// The record of `host`, if it is enrolled.
     pub fn get(&self, host: HostId) -> Option<HostRecord> {
-        let id = host.0 as usize;
-        let founded = || Some(self.roster.records(id..id + 1)?[0]);
-        self.has(host).then(|| self.logged(host).copied().or_else(founded))?
-    }
-
-    /// Like [`Fleet::get`], but waits for the disk, since every host must come to the same state.
-    pub(crate) fn record(&self, host: HostId) -> Option<HostRecord> {
-        self.has(host).then(|| self.roster.patiently(|| self.get(host)))
-    }
-
-    /// Whether `batch` can be applied without such a wait. A host that puts it off can go on enforcing certificates.
-    pub fn can_read_for(&self, batch: &Batch) -> bool {
-        let can_read = |host| !self.has(host) || self.get(host).and(self.name(host)).is_some();
-        let can_search = || self.roster.prepare_index().is_some();
-        !self.roster.is_in_file()
-            || batch.entries().iter().all(|entry| match entry {
-                Entry::Join(join) => can_search() && join.applicant.host.is_none_or(can_read),
-                Entry::Command(signed) => match signed.command {
-                    Command::Join { .. } => can_search(),
-                    Command::Update { host, .. } => can_search() && can_read(host),
-                    Command::Leave(host) | Command::Expel(host) => can_read(host),
-                    _ => true,
-                },
-                _ => true,
-            })
+        let founded = || self.roster.hosts().get(host.0 as usize);
+        self.has(host).then(|| self.logged(host).or_else(founded).copied())?
     }
 
     /// The record of `host`, if the log has added or changed it.
@@ -251,10 +228,10 @@ impl Fleet {
         let founders = self.state.updated_founders.iter().map(|(&host, it)| (host, it, None));
         let changed = founders.chain(self.state.joined.iter().map(Joined::indexed));
         self.roster.matches(key).chain(self.index.matches(key, changed)).filter(move |&host| {
-            self.record(host).is_some_and(|record| match key {
+            self.get(host).is_some_and(|record| match key {
                 Key::Address(address) => record.address() == address,
                 Key::Identity(identity) => record.identity() == identity,
-                Key::Name(name) => self.roster.patiently(|| self.name(host)) == name,
+                Key::Name(name) => self.name(host).is_some_and(|it| it == name),
             })
         })
     }
@@ -379,7 +356,7 @@ impl Fleet {
     /// Saves a host's record before it is replaced or removed. `identity` is the key that the host
     /// will have from now on.
     fn retire_record(&mut self, at: LogIndex, host: HostId, identity: Option<PublicKey>) {
-        let Some(record) = self.record(host) else { return };
+        let Some(record) = self.get(host) else { return };
         let state = &mut self.state;
         state.changes += 1;
         if identity != Some(record.identity()) {

@@ -4,15 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::membership::section::Section;
-
 /// Names are read in groups of this many.
 const GROUP: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(super) struct FounderNames {
     /// A list of strings, which is empty if the founders have their default names.
-    pub encoded: Section,
+    pub encoded: Bytes,
     pub count: usize,
     /// Where each group begins.
     marks: Vec<usize>,
@@ -26,21 +24,20 @@ impl FounderNames {
             marks.extend((number % GROUP == 0).then_some(bytes.len() - rest.len()));
             rest = postcard::take_from_bytes::<&str>(rest).ok()?.1;
         }
-        let encoded = Section::InMemory(bytes.split_to(bytes.len() - rest.len()));
+        let encoded = bytes.split_to(bytes.len() - rest.len());
         Some(Self { encoded, count, marks })
     }
 
-    /// The names that these founders have, or `None` if they cannot be read.
-    pub fn read(&self, Range { start, end }: Range<usize>) -> Option<Vec<String>> {
+    /// The names that these founders have.
+    pub fn read(&self, Range { start, end }: Range<usize>) -> Vec<String> {
         let mark = |group| self.marks.get(group).copied().unwrap_or(self.encoded.len());
-        let bytes = self.encoded.read(mark(start / GROUP)..mark(end.div_ceil(GROUP)))?;
-        let mut rest = &bytes[..];
+        let mut rest = &self.encoded[mark(start / GROUP)..mark(end.div_ceil(GROUP))];
         let names = std::iter::from_fn(|| {
             let name: &str;
             (name, rest) = postcard::take_from_bytes(rest).ok()?;
             Some(name)
         });
-        Some(names.skip(start % GROUP).take(end - start).map(String::from).collect())
+        names.skip(start % GROUP).take(end - start).map(String::from).collect()
     }
 }
 
@@ -57,13 +54,7 @@ mod tests {
             let names = FounderNames::split_from(&mut rest).unwrap();
             assert_eq!((names.count, &rest[..]), (count, &[7][..]));
             for first in 0..count + 20 {
-                assert!(
-                    names
-                        .read(first..first + 20)
-                        .unwrap()
-                        .iter()
-                        .eq(all.iter().skip(first).take(20))
-                );
+                assert!(names.read(first..first + 20).iter().eq(all.iter().skip(first).take(20)));
             }
             assert!(FounderNames::split_from(&mut whole.slice(..whole.len() - 2)).is_none());
         }

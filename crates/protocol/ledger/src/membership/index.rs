@@ -56,15 +56,14 @@ fn items((host, record, name): Indexed) -> impl Iterator<Item = Item> {
 pub(super) struct FounderIndex(OnceLock<Vec<Item>>);
 
 impl FounderIndex {
-    /// Makes the index, unless that has been done. `feed` gives it each founder, and fails if it cannot read one.
-    pub fn prepare(&self, feed: impl FnOnce(&mut dyn FnMut(Indexed)) -> Option<()>) -> Option<()> {
-        if self.0.get().is_none() {
+    /// Makes the index, unless that has been done. `feed` gives it each founder.
+    pub fn prepare(&self, feed: impl FnOnce(&mut dyn FnMut(Indexed))) {
+        self.0.get_or_init(|| {
             let mut sorted = Vec::new();
-            feed(&mut |founder| sorted.extend(items(founder)))?;
+            feed(&mut |founder| sorted.extend(items(founder)));
             sorted.sort_unstable();
-            self.0.set(sorted).ok();
-        }
-        Some(())
+            sorted
+        });
     }
 
     pub fn matches(&self, key: Key) -> impl Iterator<Item = HostId> {

@@ -12,5 +12,4 @@ pub(crate) mod positions;
 pub(crate) mod records;
 pub(crate) mod retired;
 pub(crate) mod roster;
-pub(crate) mod section;
 pub(crate) mod tokens;

@@ -2,13 +2,11 @@
 //! founder, that is, for each host that was in the fleet from the start.
 //!
 //! Host records have a fixed size and are read in place, so the processes of one machine share one
-//! copy and no process has to parse 40,000 records. A very large roster stays in its file.
+//! copy and no process has to parse 40,000 records.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,13 +15,11 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::limits::{OPERATORS_MAX, SEATS_MAX};
 use crate::membership::founder_names::FounderNames;
 use crate::membership::index::{FounderIndex, Key};
-use crate::membership::section::{RosterFile, Section};
 use crate::{
     Digest, Ed25519, Format, Genesis, HostId, HostRecord, Operators, PublicKey, Seal, Statement,
     UnknownFormat, check_address, check_host_name, check_name, encode,
 };
 
-const RECORD_BYTES: usize = size_of::<HostRecord>();
 /// A pass over the founders reads this many at a time.
 const PASS_HOSTS: usize = 4096;
 
@@ -46,10 +42,10 @@ pub struct Roster {
     id: Digest,
     genesis: Genesis,
     names: FounderNames,
-    records: Section,
+    records: Bytes,
     /// Every host's address must be of the same family as this one, the first founder's.
     pub(super) first_address: SocketAddr,
-    /// [`HostRecord::eligible_in`] for each host, so that a draw reads no record. Those may be on a disk.
+    /// [`HostRecord::eligible_in`] for each host, so that a draw reads no record.
     pub(super) eligible: Vec<Option<u8>>,
     /// The ids of each datacenter's hosts.
     ranges: Vec<Range<u32>>,
@@ -91,7 +87,7 @@ impl Roster {
         if BTreeSet::from_iter(names).len() < names.len() {
             return Err(invalid("two hosts have the same name; rename one"));
         }
-        Self::unsealed(self.genesis.clone(), names, &self.hosts())
+        Self::unsealed(self.genesis.clone(), names, self.hosts())
     }
 
     fn unsealed(
@@ -133,33 +129,24 @@ impl Roster {
         let eligible = hosts.iter().map(HostRecord::eligible_in).collect();
         let label = if genesis.allows_redraws { "cordon roster 2" } else { "cordon roster" };
         let (start, end) = (encode(&(label, &genesis)), Digest::of_bytes(&records));
-        let id = Digest::of_bytes(&[&start[..], &names.encoded.whole(), &end.0].concat());
+        let id = Digest::of_bytes(&[&start[..], &names.encoded, &end.0].concat());
         Ok(Self {
             id,
             genesis,
             names,
             eligible,
             first_address: hosts[0].address(),
-            records: Section::InMemory(records),
+            records,
             ranges,
             seals,
             index: FounderIndex::default(),
         })
     }
 
-    /// Frees the memory of the names and records, and reads them from `file` from now on. That must be the file of
-    /// `bytes` bytes from which this roster was read.
-    pub fn leave_in(&mut self, file: Arc<dyn RosterFile>, bytes: usize) {
-        let records = bytes - self.records.len();
-        let names = records - self.names.encoded.len();
-        self.names.encoded = Section::InFile(file.clone(), names..records);
-        self.records = Section::InFile(file, records..bytes);
-    }
-
     pub fn to_bytes(&self) -> Vec<u8> {
         let start = encode(&(&self.seals, &self.genesis));
         let heading = Self::format(self.genesis.allows_redraws).heading();
-        [&heading[..], &start, &self.names.encoded.whole(), &self.records.whole()].concat()
+        [&heading[..], &start, &self.names.encoded, &self.records].concat()
     }
 
     /// Adds an operator's seal over [`Statement::Roster`].
@@ -195,28 +182,9 @@ impl Roster {
         self.eligible.len()
     }
 
-    pub fn hosts(&self) -> Cow<'_, [HostRecord]> {
-        self.patiently(|| self.records(0..self.count()))
-    }
-
-    /// The records of these founders, or `None` if the disk cannot give them now.
-    pub(super) fn records(&self, ids: Range<usize>) -> Option<Cow<'_, [HostRecord]>> {
-        fn cast(bytes: &[u8]) -> &[HostRecord] {
-            <[HostRecord]>::ref_from_bytes(bytes).expect("whole records were read")
-        }
-        Some(match self.records.read(ids.start * RECORD_BYTES..ids.end * RECORD_BYTES)? {
-            Cow::Borrowed(bytes) => cast(bytes).into(),
-            Cow::Owned(bytes) => cast(&bytes).to_vec().into(),
-        })
-    }
-
-    /// See [`Section::patiently`].
-    pub(super) fn patiently<T>(&self, read: impl Fn() -> Option<T>) -> T {
-        self.records.patiently(read)
-    }
-
-    pub(super) fn is_in_file(&self) -> bool {
-        matches!(self.records, Section::InFile(..))
+    pub fn hosts(&self) -> &[HostRecord] {
+        <[HostRecord]>::ref_from_bytes(&self.records)
+            .expect("they were checked when they were read")
     }
 
     pub(super) fn datacenter_of(&self, founder: HostId) -> u8 {
@@ -227,29 +195,22 @@ impl Roster {
         self.ranges.get(usize::from(datacenter)).cloned().unwrap_or_default()
     }
 
-    /// A founder's name, if the disk can give it now.
+    /// A founder's name.
     pub fn name(&self, host: HostId) -> Option<String> {
         let id = Some(host.0 as usize).filter(|&id| id < self.count())?;
-        Some(self.names.read(id..id + 1)?.pop().unwrap_or_else(|| host.default_name()))
-    }
-
-    /// Makes the index that [`Roster::matches`] needs, if the disk can give every founder now.
-    pub(super) fn prepare_index(&self) -> Option<()> {
-        self.index.prepare(|add| {
-            (0..self.count()).step_by(PASS_HOSTS).try_for_each(|first| {
-                let ids = first..self.count().min(first + PASS_HOSTS);
-                let (records, names) = (self.records(ids.clone())?, self.names.read(ids)?);
-                for (at, record) in records.iter().enumerate() {
-                    add((HostId((first + at) as u32), record, names.get(at).map(String::as_str)));
-                }
-                Some(())
-            })
-        })
+        Some(self.names.read(id..id + 1).pop().unwrap_or_else(|| host.default_name()))
     }
 
     /// The founders that may have been given `key`. The caller checks each.
     pub(super) fn matches(&self, key: Key) -> impl Iterator<Item = HostId> {
-        self.patiently(|| self.prepare_index());
+        self.index.prepare(|add| {
+            for (first, records) in (0..).step_by(PASS_HOSTS).zip(self.hosts().chunks(PASS_HOSTS)) {
+                let names = self.names.read(first..first + records.len());
+                for (at, record) in records.iter().enumerate() {
+                    add((HostId((first + at) as u32), record, names.get(at).map(String::as_str)));
+                }
+            }
+        });
         let by_default_name = match key {
             Key::Name(name) => name.strip_prefix("host-").and_then(|id| id.parse().ok()),
             _ => None,

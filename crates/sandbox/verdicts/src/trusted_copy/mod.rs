@@ -26,7 +26,7 @@ pub struct TrustedCopy {
     /// The contents, followed by their hash.
     map: Mmap,
     /// Other hosts can share the copy while this is open.
-    file: File,
+    _file: File,
     path: PathBuf,
     digest: blake3::Hash,
 }
@@ -39,13 +39,6 @@ impl TrustedCopy {
             return Err(changed(original));
         }
         Ok(copy)
-    }
-
-    /// An open file that begins with the same contents, and never changes. It is the one on the disk if that is
-    /// intact, and otherwise the one in memory.
-    pub fn into_file(self) -> File {
-        let saved = File::open(&self.path).ok();
-        saved.filter(|file| checked_hash(file) == Some(self.digest)).unwrap_or(self.file)
     }
 
     /// Like [`TrustedCopy::of`], but keeps only what `part` returns. The digest is that of the whole file.
@@ -66,7 +59,7 @@ impl TrustedCopy {
         };
         let file = file.map_or_else(|| open(&path, (original, began), make), Ok)?;
         let map = map(&file).map_err(Error::file(&path))?;
-        Ok(TrustedCopy { map, file, path, digest })
+        Ok(TrustedCopy { map, _file: file, path, digest })
     }
 
     pub fn digest(&self) -> blake3::Hash {
