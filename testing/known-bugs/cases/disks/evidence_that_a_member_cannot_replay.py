@@ -13,7 +13,7 @@ from rig.verdict import eventually, expect, fixed_bug
 
 @fixed_bug("K23")
 def case():
-    fleet = FoundedFleet(flags=["--replace-after", "1h"])
+    fleet = FoundedFleet()
     (member, *_), (detector, *_) = fleet.split()
     member.stop()
     member.start(prefix=["prlimit", "--nofile=1024"])
