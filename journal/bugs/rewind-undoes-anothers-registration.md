@@ -9,8 +9,8 @@ Where several threads wait on one epoll descriptor, the rewind also went ahead a
 
 **Cause.** A registration counted as private if its thread waited on that epoll descriptor itself.
 
-**The fix.** Every `epoll_ctl` now counts as a use of the registration, [as of an atomic variable](unlocked-store-is-undone.md), and no rewind follows another thread's use. On an epoll descriptor that several threads have waited on, a change commits.
+**The fix.** A rewind leaves a registration that another thread has changed since. And a change commits if it could give another thread a new event: it adds a descriptor, an event or other data, while another thread waits on that epoll descriptor, or after threads have taken turns at it. [The first fix](registration-ends-worker.md) refused many more rewinds.
 
-**The cost.** Such an attack runs on, or ends its worker. A wait in an unchecked library is not noticed, and nor is a change that stalls in its system call for the whole of the attack and its rewind.
+**The cost.** Such an attack runs on, or ends its worker. A wait in an unchecked library is not noticed. Nor is a second thread's first wait if it begins during the attack, or its change during the rewind's own two system calls.
 
 **Tests.** The three scenes with a registration in `containment/sightings.c`.

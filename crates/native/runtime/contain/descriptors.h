@@ -52,13 +52,15 @@ struct descriptor {
     bool owes_answer;
     bool has_lost_answer;
     uint32_t replies;
-    /* Of an epoll descriptor: the thread that last waited on it, and whether another has too. */
+    /* Of an epoll descriptor: the thread that last waited on it, how many are waiting, and whether they take turns. */
     const void *waiter;
+    int waiting;
     bool has_several_waiters;
     /* The latest registration with epoll, so that a rewind can put it back. */
     bool watched;
     int watcher;
     struct epoll_event watch;
+    const void *changer; /* Its thread. */
 };
 
 /* The source of the input that this thread read last. */

@@ -77,31 +77,45 @@ ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t
     return length;
 }
 
-/* The log has put back the descriptor's entry by the time that this runs, so the entry says what to register. */
-static void restore_watch(void *packed) {
-    int watcher = (int)((uintptr_t)packed >> 32);
-    int descriptor = (int)(uint32_t)(uintptr_t)packed;
-    struct descriptor *wanted = cordon_descriptor(descriptor);
-    NEXT(epoll_ctl)(watcher, EPOLL_CTL_DEL, descriptor, NULL);
-    if (wanted->watched) NEXT(epoll_ctl)(watcher, EPOLL_CTL_ADD, descriptor, &wanted->watch);
+/* The log puts this back just before the action that needs it runs. */
+static __thread struct {
+    int watcher, descriptor;
+    bool watched;
+    struct epoll_event watch;
+    const void *changer;
+} earlier;
+
+/* Another thread's later registration replaces this thread's wholly, so it stays. */
+static void restore_watch(void *unused) {
+    (void)unused;
+    struct descriptor *entry = cordon_descriptor(earlier.descriptor);
+    if (__atomic_load_n(&entry->changer, __ATOMIC_SEQ_CST) != &cordon_undo) return;
+    epoll_ctl(earlier.watcher, EPOLL_CTL_DEL, earlier.descriptor, NULL);
+    if (earlier.watched) epoll_ctl(earlier.watcher, EPOLL_CTL_ADD, earlier.descriptor, &earlier.watch);
+    entry->changer = earlier.changer;
 }
 
-/* A registration is seen only at the next wait, unless it hands the descriptor to another thread. Any thread may
- * change it meanwhile, as it may an atomic variable. */
+/* Whether another thread may get an event that the present registration could not give it. */
+static bool may_hand_over(int watcher, int descriptor, const struct epoll_event *event) {
+    const struct descriptor *set = cordon_descriptor(watcher), *entry = cordon_descriptor(descriptor);
+    if (!event || (set && !set->has_several_waiters && !__atomic_load_n(&set->waiting, __ATOMIC_RELAXED))) return false;
+    if (!entry->watched || event->events & ~entry->watch.events) return true;
+    /* A program that gives the descriptor as its data may leave the other bytes unset. */
+    return entry->watch.data.fd == descriptor ? event->data.fd != descriptor : event->data.u64 != entry->watch.data.u64;
+}
+
+/* A registration is seen only at the next wait, unless it hands the descriptor to another thread. */
 int cordon_logged_epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
     struct descriptor *entry = cordon_descriptor(descriptor);
-    if (entry) cordon_undo_used(&entry->watch);
+    const struct epoll_event *wanted = operation == EPOLL_CTL_DEL ? NULL : event;
     bool adds = operation == EPOLL_CTL_ADD;
     bool known = is_connection(entry) && (adds ? !entry->watched : entry->watched && entry->watcher == watcher);
-    bool one_shot = known && (entry->watch.events | (operation != EPOLL_CTL_DEL && event ? event->events : 0)) & EPOLLONESHOT;
-    const struct descriptor *set = cordon_descriptor(watcher);
-    bool is_own = watcher == cordon_undo.watcher && cordon_undo.loop_frame_count && set && !set->has_several_waiters;
-    if (known && !one_shot && is_own) {
-        cordon_show(&entry->watch, STORE);
-        cordon_undo_at_rewind(restore_watch, (void *)((uintptr_t)watcher << 32 | (uint32_t)descriptor));
-        cordon_undo_save(&entry->watched, (char *)(entry + 1) - (char *)&entry->watched);
-    } else {
+    bool one_shot = known && (entry->watch.events | (wanted ? wanted->events : 0)) & EPOLLONESHOT;
+    if (!known || one_shot || watcher != cordon_undo.watcher || !cordon_undo.loop_frame_count || may_hand_over(watcher, descriptor, wanted)) {
         cordon_undo_commit();
+    } else if (cordon_undo_note(restore_watch, NULL, false)) {
+        earlier = (__typeof__(earlier)){watcher, descriptor, entry->watched, entry->watch, entry->changer};
+        cordon_undo_save(&earlier, sizeof earlier);
     }
     return epoll_ctl(watcher, operation, descriptor, event);
 }

@@ -392,12 +392,22 @@ static void before_wait(bool is_loop, struct frame *caller) {
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 
-static void before_epoll(int watcher, struct frame *caller) {
-    struct descriptor *entry = cordon_descriptor_added(watcher);
-    if (entry && entry->waiter != &cordon_undo && __atomic_exchange_n(&entry->waiter, &cordon_undo, __ATOMIC_RELAXED))
-        entry->has_several_waiters = true;
+/* A thread that has handed the set over for good never waits on it again. */
+static struct descriptor *before_epoll(int watcher, struct frame *caller) {
+    struct descriptor *set = cordon_descriptor_added(watcher);
+    const bool has_waited = cordon_undo.watcher == watcher;
     cordon_undo.watcher = watcher;
     before_wait(true, caller);
+    if (!set) return NULL;
+    if (set->waiter != &cordon_undo && __atomic_exchange_n(&set->waiter, &cordon_undo, __ATOMIC_RELAXED) && has_waited)
+        set->has_several_waiters = true;
+    __atomic_add_fetch(&set->waiting, 1, __ATOMIC_RELAXED);
+    return set;
+}
+
+static int after_epoll(struct descriptor *set, int ready) {
+    if (set) __atomic_sub_fetch(&set->waiting, 1, __ATOMIC_RELAXED);
+    return ready;
 }
 
 static void note_polled(int descriptor) {
@@ -446,20 +456,20 @@ static bool selects_owner(int count, const fd_set *readable, const fd_set *writa
 static bool is_lengthy(const struct timespec *timeout) { return !timeout || timeout->tv_sec || timeout->tv_nsec; }
 
 int cordon_logged_epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout_ms) {
-    before_epoll(watcher, CALLER);
-    return epoll_wait(watcher, events, capacity, timeout_ms);
+    struct descriptor *set = before_epoll(watcher, CALLER);
+    return after_epoll(set, epoll_wait(watcher, events, capacity, timeout_ms));
 }
 
 int cordon_logged_epoll_pwait(int watcher, struct epoll_event *events, int capacity, int timeout_ms,
                               const sigset_t *signals) {
-    before_epoll(watcher, CALLER);
-    return epoll_pwait(watcher, events, capacity, timeout_ms, signals);
+    struct descriptor *set = before_epoll(watcher, CALLER);
+    return after_epoll(set, epoll_pwait(watcher, events, capacity, timeout_ms, signals));
 }
 
 int cordon_logged_epoll_pwait2(int watcher, struct epoll_event *events, int capacity, const struct timespec *timeout,
                                const sigset_t *signals) {
-    before_epoll(watcher, CALLER);
-    return NEXT(epoll_pwait2)(watcher, events, capacity, timeout, signals);
+    struct descriptor *set = before_epoll(watcher, CALLER);
+    return after_epoll(set, NEXT(epoll_pwait2)(watcher, events, capacity, timeout, signals));
 }
 
 int cordon_logged_poll(struct pollfd *descriptors, nfds_t count, int timeout_ms) {

@@ -140,14 +140,12 @@ WRAP_FCNTL(fcntl64)
 WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
     struct descriptor *entry = cordon_descriptor_added(descriptor);
     if (!entry) return NEXT(epoll_ctl)(watcher, operation, descriptor, event);
-    /* No other thread's rewind may put back an older registration, so one that has begun finishes first. */
-    cordon_undo_used(&entry->watch);
+    __atomic_store_n(&entry->changer, &cordon_undo, __ATOMIC_SEQ_CST);
     const int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
     if (result) return result;
     entry->watched = operation != EPOLL_CTL_DEL;
     entry->watcher = watcher;
     if (entry->watched) entry->watch = *event;
     if (entry->watch.events & EPOLLET) entry->has_edges = cordon_any_has_edges = true;
-    cordon_undo_used(&entry->watch);
     return result;
 }

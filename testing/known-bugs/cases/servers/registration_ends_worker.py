@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <arpa/inet.h>
@@ -92,7 +92,7 @@ def outlives_attack(host, folder, company, attack):
     return False
 
 
-@open_bug("undo-300", "undo-301", "undo-302")
+@fixed_bug("undo-300", "undo-301", "undo-302")
 def case():
     resource.setrlimit(resource.RLIMIT_NOFILE, (16384, 16384))
     folder = command_server("topics", SOURCE, MAIN)

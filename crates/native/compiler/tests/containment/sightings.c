@@ -98,7 +98,7 @@ static void *wait_once(void *unused) { return events_now(), unused; }
 
 SCENE(so_does_one_that_has_woken_another_thread) {
     pthread_t waiter;
-    subscribe(), pthread_create(&waiter, NULL, wait_once, NULL), pthread_join(waiter, NULL);
+    subscribe(), pthread_create(&waiter, NULL, wait_once, NULL), pthread_join(waiter, NULL), events_now();
     EXPECT(!is_undone(watch_output, take_events, false) && seen == 1);
 }
 
