@@ -4,7 +4,7 @@ Ids: verdict-265. Open.
 
 **Found by** trials of the examples, after [the fix for Redis](overwriting-is-late.md).
 
-**How it shows.** Two of OpenSSL's five bugs were armed everywhere after 1.1 and 3.6 s, with an unoptimised build on four loaded cores. The second took some 400 replays.
+**How it shows.** Two of OpenSSL's five bugs were armed everywhere after 1.1 and 3.6 s, with an unoptimised build on four loaded cores. The second took some 400 replays. rsync reads its handshake one byte at a time, so an overrun took 160 replays and 3.5 s. Its null pointer took over 15 s on overloaded cores, since each replay that has a crash is repeated on other machines, and `cordon status` said protected meanwhile.
 
 **Cause.** A word or byte leaves the host only once a replay without it has lost the fault, and a handshake is full of lengths that it needs.
 
