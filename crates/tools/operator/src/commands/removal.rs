@@ -152,8 +152,11 @@ fn give_notice(session: &mut Session, host: HostId) -> Option<Presence> {
 fn await_departure(session: &mut Session, host: HostId) -> Result<()> {
     let (deadline, name) = (Instant::now() + limits::REMOVAL_TIMEOUT, session.history().name(host));
     while session.chain().fleet().is_leaving(host) {
+        // If the nominees have not accepted in time, the members draw again a few seconds later.
+        let may_be_filled =
+            !session.chain().nominees().is_empty() || session.chain().can_fill_seats();
         ensure!(
-            !session.chain().nominees().is_empty() && Instant::now() < deadline,
+            may_be_filled && Instant::now() < deadline,
             "{name} is still a member, because no host has taken its seat; keep it running. It will \
              leave when one does. Start or add eligible hosts and run this again, or add --now to \
              leave the seat empty"
