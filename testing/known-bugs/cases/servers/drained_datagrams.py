@@ -33,7 +33,8 @@ int main(int count, char **words) {
     dprintf(1, "listening on %d\n", ntohs(address.sin_port));
     while (poll(&(struct pollfd){port, POLLIN}, 1, -1)) {
         for (count = 0; count < BATCH; count++)
-            if ((batch[count].length = recvfrom(port, batch[count].bytes, 512, 0, &batch[count].from, &size)) < 0) break;
+            if ((batch[count].length = recvfrom(port, batch[count].bytes, 512, 0, &batch[count].from, &size)) < 0)
+                break;
         for (int at = 0; at < count; at++) {
             if (!batch[at].length) continue;
             LLVMFuzzerTestOneInput(batch[at].bytes, batch[at].length);

@@ -1,6 +1,7 @@
 """A null pointer ends the worker if its request has made one of several library calls that nobody else can see.
 
-Trigger: the request first calls `memccpy`, as e2guardian's do, or `CMSG_NXTHDR`, as coturn's do, or one of the others below.
+Trigger: the request first calls `memccpy`, as e2guardian's do, or `CMSG_NXTHDR`, as coturn's do,
+or one of the others below.
 Control: the server outlives the same attack after `memcpy`.
 Expected failure: the worker ends.
 """
