@@ -137,15 +137,21 @@ WRAPPER int dup3(int original, int copy, int flags) { return redirected(original
 WRAP_FCNTL(fcntl)
 WRAP_FCNTL(fcntl64)
 
+/* The call may wake a thread that changes the registration again, so the note comes first. */
 WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
-    struct descriptor *entry = cordon_descriptor_added(descriptor);
+    struct descriptor *entry = event || operation == EPOLL_CTL_DEL ? cordon_descriptor_added(descriptor) : NULL;
     if (!entry) return NEXT(epoll_ctl)(watcher, operation, descriptor, event);
+    const struct descriptor before = *entry;
     __atomic_store_n(&entry->changer, &cordon_undo, __ATOMIC_SEQ_CST);
-    const int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
-    if (result) return result;
     entry->watched = operation != EPOLL_CTL_DEL;
     entry->watcher = watcher;
-    if (entry->watched) entry->watch = *event;
+    if (operation != EPOLL_CTL_DEL) entry->watch = *event;
     if (entry->watch.events & EPOLLET) entry->has_edges = cordon_any_has_edges = true;
+    const int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
+    if (!result || __atomic_load_n(&entry->changer, __ATOMIC_SEQ_CST) != &cordon_undo) return result;
+    entry->watched = before.watched;
+    entry->watcher = before.watcher;
+    entry->watch = before.watch;
+    entry->changer = before.changer;
     return result;
 }

@@ -11,7 +11,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 # This library settles the race, which a busy machine otherwise loses about once in 100 connections.
 SCHEDULER = r"""
@@ -79,7 +79,7 @@ def outlives_attack(host, folder, pace):
     return False
 
 
-@open_bug("undo-303")
+@fixed_bug("undo-303")
 def case():
     library = WORK / "scheduler.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=SCHEDULER.encode(), check=True)
