@@ -21,7 +21,7 @@ SCHEDULER = r"""
 #include <unistd.h>
 volatile int stalls;
 int epoll_ctl(int set, int operation, int descriptor, struct epoll_event *event) {
-    int waits = stalls && operation == EPOLL_CTL_ADD;
+    int waits = stalls && operation == EPOLL_CTL_ADD && syscall(SYS_gettid) == getpid();
     int result = syscall(SYS_epoll_ctl, set, operation, descriptor, event);
     while (waits && fcntl(descriptor, F_GETFD) >= 0) usleep(1000);
     return result;
