@@ -32,11 +32,12 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-10, K3 | [A stopped use after free that runs on is steered by the freed bytes](freed-block-steers-a-request.md) |
 | contain-11, K4 | [A stopped overrun with no known client is served](unowned-attack-is-served.md) |
 | contain-12, K11 | [A stored attack drops the clients that trip it](stored-attack-drops-its-reader.md) |
-| core-7 | [On a hung disk, a revocation stopped the agent's engine](lift-on-a-hung-disk.md) |
 | core-12 | [A full disk and a slow clock together cut a host off](full-disk-and-slow-clock.md) |
 | core-20 | [If only pruned hosts survive, an operator with no cache can give no command](only-pruned-hosts-survive.md) |
 | core-32 | [A kept exploit lost its bug when it was cut to fit a lower limit](cut-that-lost-the-bug.md) |
 | core-110 | [An exploit whose replay did not finish on another build got no signature there](unfinished-on-another-build.md) |
+| core-260 | [One outbreak took 1.22 s to confirm among liars](late-under-bad-leaders.md) |
+| core-282 | [0.2.0 enrols a host in a fleet that it cannot read, and names another cause](old-join-at-a-new-fleet.md) |
 | K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
 | K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
 | K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |
@@ -77,21 +78,17 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-33, K39 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | record-130, core-132 | [An over-read that has moved is signed on only one build](moved-read-on-one-build.md) |
 | record-132 | [A detector's report is lost if its build is retired while its agent is down](report-outlives-its-build.md) |
-| record-220 | [A slow client is cut off while no other waits](slow-large-body.md) |
-| record-221 | [A host whose port alone changes stays isolated](only-the-port-changes.md) |
 | record-222 | [A server's exploit of exactly 4 MiB is refused](servers-exploit-at-the-limit.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
-| stress-7 | [Every outbreak in a harness that is slow to start misses the deadlines](slow-starting-harness-is-late.md) |
 | stress-9 | [A padded exploit that needs 0.35 s misses the deadline](slow-padded-exploit-is-late.md) |
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
 | tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
 | tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
-| tools-221 | [Running the Ansible role again takes down the next agent](role-is-run-again.md) |
-| tools-222 | [An import keeps asking for an export that has been imported](import-of-an-imported-bar.md) |
+| tools-302 | [A host that missed a revocation blocks that bug until it has caught up](blocks-before-it-has-caught-up.md) |
 | undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
 | undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
 | undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
@@ -99,7 +96,14 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-122 | [A loop with one connection blames its client for a timer's fault](timer-blames-the-only-client.md) |
 | undo-132 | [A fault after its own reply ends the worker, with nothing pipelined](fault-after-own-reply.md) |
 | undo-133 | [A relaxed count of requests makes a null pointer end the worker](counted-request-ends-worker.md) |
-| user-3 | [A login that another process reads is missing from the transcript](login-in-another-process.md) |
+| undo-267 | [An earlier job is given up for an attack](earlier-job-is-given-up.md) |
+| undo-280 | [About 1,000 attacks end a gateway that never asks again](gateway-runs-out-of-failures.md) |
+| undo-281 | [A request that `scanf` or a bare `read` brings is never undone](scanf-has-no-checkpoint.md) |
+| undo-282 | [An attack is answered after its handler has waited briefly](attack-after-a-short-wait.md) |
+| undo-303 | [A worker outruns the note of its connection's registration](late-note-of-a-registration.md) |
+| user-280 | [A harmless call of the C library makes a request impossible to undo](harmless-call-ends-worker.md) |
+| user-281 | [An attack is not undone if the server drains its datagrams first](drained-datagrams.md) |
+| user-282, user-283 | [An attack after a file transfer gets no signature](attack-after-a-transfer.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
 | verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
 | verdict-11, verdict-40 | [A server that misses a file or a variable gets no warning and no doubt](server-misses-a-file.md) |
@@ -119,6 +123,12 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-191 | [A crash that 1 TiB would avoid is neither signed nor blocked](crash-for-want-of-memory.md) |
 | verdict-210 | [A crash that needs a resumed TLS session gets no signature](resumed-session-skips-a-callback.md) |
 | verdict-212 | [An upgrade to a stricter build calls a bug fixed if its evidence was overwritten](overwritten-evidence-at-upgrade.md) |
+| verdict-261 | [A server that encrypts by itself gets no signature](key-from-the-process.md) |
+| verdict-265 | [An attack that needs hundreds of words or bytes is signed late](attack-of-many-needed-bytes.md) |
+| verdict-280 | [The stand-in for another program turns a crash away](helper-turns-a-crash-away.md) |
+| verdict-282 | [A second start with 1 TiB makes harmless requests `unchecked`](harmless-after-a-vast-start.md) |
+| verdict-284 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
+| verdict-286 | [A bug behind an expired certificate gets no signature](bug-behind-an-expired-certificate.md) |
 
 ## Fixed
 
@@ -194,6 +204,16 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-140 | [A library's variable named `clone` crashes the program](variable-named-clone.md) |
 | cc-150 | [A running loop that calls `va_start` was never armed](loop-with-variable-arguments.md) |
 | cc-151, cc-152 | [A running loop's arrays never got their bounds](arrays-of-a-running-loop.md) |
+| cc-260 | [A signed use after a scope spoiled the variable that had taken its place](variable-in-a-shared-place.md) |
+| cc-261 | [One of PostgreSQL's files took a quarter of an hour to compile](long-function-compiles-for-minutes.md) |
+| cc-262 | [A signature in CPython's sort blocked every sort with keys](distance-before-a-loop.md) |
+| cc-263 | [A signature made a legitimate recursion overflow its stack](rooms-exhaust-a-deep-stack.md) |
+| cc-264 | [A null pointer that only made a system call fail was a fault](null-pointer-for-the-kernel.md) |
+| cc-265 | [A crash was never named in a thread that started with its signals blocked](thread-starts-with-signals-blocked.md) |
+| cc-280 | [A throw by `longjmp` in a coroutine is taken for a yield](throw-is-taken-for-a-yield.md) |
+| cc-300, cc-303 | [A program crashed at its first wrapped call if the wrapper was in an archive](wrapper-in-an-archive.md) |
+| cc-301 | [A file with a table of pointers did not compile with `-fdata-sections -save-temps`](table-does-not-assemble.md) |
+| cc-302 | [A signed use after return passed two calls deeper in a recursion](nested-use-after-return.md) |
 | checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](native-false-faults.md) |
 | checks-11 | [An armed server's crash reports lose function names](nameless-crash-reports.md) |
 | checks-70 | [One byte of data took the room from all of OpenSSL's arrays](byte-taken-for-a-stack-guard.md) |
@@ -280,6 +300,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-4, stress-10 | [A second input for one bug was called kept, and never saved](second-input-not-kept.md) |
 | core-5, tools-10, tools-19 | [The steps for a lost end of the log left hosts unready or disarmed](steps-for-a-lost-end.md) |
 | core-6 | [A host on another, longer log was ready](ready-on-another-log.md) |
+| core-7 | [On a hung disk, a revocation stopped the agent's engine](lift-on-a-hung-disk.md) |
 | core-8, record-11 | [A member that could not sync said that it voted](hung-disk-counts-as-voting.md) |
 | core-9 | [`status --wait` passed while a new committee had no evidence](wait-passes-while-copying.md) |
 | core-10 | [After an upgrade, a detection no longer restored lost evidence](evidence-not-restored-after-upgrade.md) |
@@ -300,6 +321,10 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-133 | [A revocation lifts only one entry of a moved over-read](revocation-misses-a-moved-read.md) |
 | core-140 | [A viewer's refused `host leave` stops the host from keeping detections](notice-from-a-viewer.md) |
 | core-141 | [A kept over-read gets a harmless read signed, once its own build is retired](harmless-read-after-a-retirement.md) |
+| core-261 | [The lab never saw one entry on 231 of 40,000 hosts](entry-unseen-on-a-destroyed-machine.md) |
+| core-280 | [A member that cannot replay kept its seat once the substitutes were spent](resigned-without-a-substitute.md) |
+| core-281 | [Members redrew without end for a host whose disk was full](redraws-for-a-full-disk.md) |
+| core-283 | [Members redrew without end for a host that could not save a term's key](redraws-for-full-keys.md) |
 | K16 | [A server can start with an old table](table-saved-late.md) |
 | K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
 | K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
@@ -438,6 +463,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | record-136 | [`cordon watch` skips some files in a folder named `crashes`](watch-skips-unlucky-names.md) |
 | record-137 | [A bug whose revocation was carried over is reported as confirmed](barred-bug-is-reported.md) |
 | record-138 | [A revoked signature comes back during a second enrolment](revoked-during-a-second-enrolment.md) |
+| record-220 | [A slow client was cut off while no other waited](slow-large-body.md) |
+| record-221 | [A host whose port alone changes stayed isolated](only-the-port-changes.md) |
 | replay-1 | [A raw request that faulted only after a long wait replayed as clean](long-wait.md) |
 | replay-2 | [A raw request that faults only after many silent waits replays as clean](silent-waits.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](late-live-detections.md) |
@@ -518,10 +545,12 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | stress-2, stress-6, stress-13, core-14, liars-1 | [A long message never crosses a slow, lossy or reordering path](long-message-never-arrives.md) |
 | stress-3 | [A true detection waits half a minute behind junk, with no busy reply](detection-waits-behind-junk.md) |
 | stress-4 | [Trimming made an exploit that no witness could replay](trimmed-beyond-witnesses.md) |
+| stress-7 | [Every outbreak in a harness that is slow to start misses the deadlines](slow-starting-harness-is-late.md) |
 | stress-30 | [Large chunked checks deadlocked on the API's memory](chunked-checks-deadlock.md) |
 | stress-31 | [An exploit of 34 KB does not cross a link that carries one of 60 KB](one-group-is-never-repaired.md) |
 | stress-32 | [Starved members drop shards that they need](starved-members-drop-needed-shards.md) |
 | stress-33 | [Four slow uploads that declare 16 MiB keep out every large check](slow-uploads-reserve-all-memory.md) |
+| stress-260 | [Checking the code cache delayed catch-up and outbreaks](hashing-delays-catch-up.md) |
 | tools-1, tools-31 | [An import skipped older builds, and some services](import-skips-builds.md) |
 | tools-2 | [An import enforced what was only observed](import-enforces-observed.md) |
 | tools-3, tools-15, tools-22 | [A command trusted a check that was made for an earlier state](check-for-an-earlier-state.md) |
@@ -577,9 +606,28 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-162 | [A forced override ends when its bug is signed again](forced-override-loses-its-bug.md) |
 | tools-170 | [An import of the latest export silently keeps an earlier export's address](later-export-keeps-an-old-address.md) |
 | tools-220 | [An import carries nothing if the fleet lacks one of the export's services](import-needs-every-service.md) |
+| tools-221 | [Running the Ansible role again takes down the next agent](role-is-run-again.md) |
+| tools-222 | [An import keeps asking for an export that has been imported](import-of-an-imported-bar.md) |
 | tools-223 | [Retiring a service hides its blocks, and the entries of its attacks](retirement-hides-blocks.md) |
 | tools-224 | [An import silently skips an observed or retired service that is not enrolled yet](import-before-enrolment.md) |
 | tools-225 | [A viewer's seal spoils a roster](viewer-seals-the-roster.md) |
+| tools-240 | [An import or a second enrolment strands a host of 0.2.0](release-cannot-follow-the-log.md) |
+| tools-241 | [After a second enrolment, `allow` frees only one of a bug's entries](allow-frees-one-twin.md) |
+| tools-242 | [`upgrade` says that an observed entry stays blocked](observed-is-called-blocked.md) |
+| tools-260 | [An import's advice brings back a revocation that was undone](advice-revokes-again.md) |
+| tools-261 | [Importing the same export again undoes later decisions](repeated-import-undoes-decisions.md) |
+| tools-280 | [After a second enrolment, a finished upgrade is called unfinished](finished-upgrade-is-a-gap.md) |
+| tools-281 | [An import drops a lost signature if its bug was allowed before the backup](lost-signature-after-an-allow.md) |
+| tools-282 | [After an import into two builds, `allow` leaves the bug revoked on one](allow-leaves-an-imported-bar.md) |
+| tools-283 | [An import drops a lost `observe off` after a second enrolment](lost-end-keeps-a-restored-observation.md) |
+| tools-284 | [An earlier export observes what a later one enforces](earlier-export-observes-again.md) |
+| tools-285 | [A later export loses to an earlier one that was imported first](later-export-loses-to-an-earlier.md) |
+| tools-286 | [A first fleet's export revokes what its successor had signed again](first-fleet-revokes-again.md) |
+| tools-300 | [Stopping `cordon events` lost the posts that waited for its webhook](stopped-events-lose-posts.md) |
+| tools-301 | [A killed agent lost a burst of over 256 records of attacks](burst-before-a-kill.md) |
+| tools-303 | [`CordonPaused` paged for ever if its Prometheus scraped no member](paused-alert-without-members.md) |
+| tools-304 | [Two labs could take one loopback address](two-labs-on-one-address.md) |
+| tools-305 | [`cordon host leave` gave up between two draws](leave-gives-up-between-draws.md) |
 | tools-400 | [A second import does not complete an observation for a host that has joined meanwhile](observer-joins-after-the-import.md) |
 | tools-401 | [The agent replaces an override that is a link](override-is-a-link.md) |
 | traitors-1 | [Restarts behind a slow link stretched the lease](slow-link-stretches-the-lease.md) |
@@ -630,13 +678,23 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-140 | [A rewind subtracts a count that another thread has collected](collected-count-is-subtracted.md) |
 | undo-141 | [Tail calls between pure functions fill an armed server's stack](pure-tail-calls-fill-the-stack.md) |
 | undo-142 | [A slow request holds a newly armed server to 100 connections a second](new-readers-wait-in-full.md) |
+| undo-260 | [Two threads' holds add up to nearly two seconds](holds-chain.md) |
+| undo-261 | [A null pointer ends lighttpd with TLS](tls-getter-ends-worker.md) |
+| undo-262 | [A rewind leaves the time zone that `gettimeofday` has stored](time-zone-outlives-rewind.md) |
+| undo-263, undo-264 | [A rewind undoes a registration with epoll that another thread has used](rewind-undoes-anothers-registration.md) |
+| undo-265 | [A signal's handler hides a rewind from the load that it interrupts](handler-hides-a-rewind.md) |
+| undo-266 | [`writev` answers a stopped datagram](writev-answers-dropped-datagram.md) |
+| undo-300, undo-301, undo-302 | [A registration that nobody has seen makes a null pointer end the worker](registration-ends-worker.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
 | user-2 | [A server that limits its own memory served nobody](own-limit-on-memory.md) |
+| user-3 | [A login that another process reads is missing from the transcript](login-in-another-process.md) |
 | user-4, user-6, user-10 | [A daemon that checks its user, enters a new root or looks at a device is never signed](ordinary-daemon-is-never-signed.md) |
 | user-5, cc-61 | [A harmless read after a variable's scope ended every server](harmless-read-after-scope.md) |
 | user-7 | [`unreproduced` named another bug than `block`](unreproduced-names-another-bug.md) |
 | user-9 | [An idle datagram server did not name its first attacker](idle-datagram-server-names-nobody.md) |
+| user-220 | [A server that gives each session a namespace gets no signature](session-in-a-new-namespace.md) |
+| user-221 | [A session that checks that it cannot write to its root gets no signature](root-that-looks-writable.md) |
 | verdict-1, record-7 | [A revoked write hides every bug behind it](revoked-write-hides-bugs.md) |
 | verdict-2, verdict-12, public-2 | [Answers that Linux never gives earn false signatures](made-up-answers.md) |
 | verdict-3 | [Raw requests reach only the first listener](only-the-first-listener.md) |
@@ -713,6 +771,14 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-207 | [A request that shares the attack's line leaves the host](requests-on-one-line.md) |
 | verdict-211 | [A victim's password leaves the host if the attack needs many words](victim-of-a-wordy-attack.md) |
 | verdict-213 | [A harmless request is taken for an attack if a TLS callback counts its calls](callback-counts-its-calls.md) |
+| verdict-260 | [A server that no replay can serve is built, and called protected](session-runs-the-server-again.md) |
+| verdict-262 | [Overwriting the evidence makes an ordinary attack late](overwriting-is-late.md) |
+| verdict-263 | [Some thirty imitated calls differed from Linux, and a correct program's crash was signed](imitations-that-differ.md) |
+| verdict-264 | [A replay can be taken for finished as a timed wait runs out](timed-wait-looks-idle.md) |
+| verdict-266 | [A short time-out hides a fault at the end of the stream](short-time-out-hides-a-fault.md) |
+| verdict-281 | [A crash after deleting many missing files gets no signature](crash-after-clearing-files.md) |
+| verdict-283 | [A timer that removes a folder makes every check `unchecked`](timer-removes-a-folder.md) |
+| verdict-285 | [Overwriting one attack holds up the detector's next bug](plain-bug-behind-overwriting.md) |
 | W9 | [A host starts on a forged block that its snapshot covers](forged-block-under-a-snapshot.md) |
 | W10 | [One revocation leaves a bug blocked if two variants were detected at once](two-names-at-once.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |

@@ -57,5 +57,6 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [The changes in detail](changes-in-detail.md): every feature and fix that the changelog sums up, and those before 0.1.0.
 - [An operator's evaluation, repeated](operator-evaluation.md): five real servers, upgrades, systemd, Docker, Kubernetes, NAT and recovery.
 - [A new reader's check of the manual](reading-the-manual.md): what the product contradicted, and the records of attacks.
-- [Twenty untried servers](twenty-servers.md): which of them worked with 0.2.0, and why the rest did not.
+- [Thirty untried servers](twenty-servers.md): which of them worked, and why the rest did not.
+- [Real projects' own tests](real-projects-suites.md): PostgreSQL, CPython and lighttpd, plain and protected.
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md): deadlines at 2,000 hosts, and a protected server's speed, against 0.2.0.

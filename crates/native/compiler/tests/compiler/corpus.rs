@@ -58,7 +58,8 @@ fn differences(files: &str, flags: &str) -> String {
     for case in program.cases().into_iter().filter(|it| !LEFT_OUT.contains(&&**it)) {
         let run = |name, after: Option<u32>, arming: Option<&str>| {
             let mut command = Command::new(program.0.path(name));
-            command.envs(after.map(|it| ("PROBE_AFTER", it.to_string())));
+            // The environment takes stack, and `deep_recursion` has little to spare.
+            command.env_clear().envs(after.map(|it| ("PROBE_AFTER", it.to_string())));
             command.current_dir(program.0.path("")).arg(&case).args(arming).output().unwrap()
         };
         let plain = run("plain", None, None);
