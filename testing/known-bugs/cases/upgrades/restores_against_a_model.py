@@ -73,7 +73,8 @@ class WideModel(Model):
         was_released = isinstance(self.fleet, ReleasedFleet)
         if was_released or self.rng.random() < 0.5:
             self.fleet = ReleasedFleet(self.enrolled[0])
-            if self.rng.random() < 0.5:
+            # An import names a lost change of the threshold, and fails until it is made again.
+            if self.rng.random() < 0.5 or was_released:
                 self.give("operator", "threshold", 1)
         else:
             self.fleet = FoundedFleet(hosts=7, service=self.enrolled[0])

@@ -12,6 +12,7 @@ use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
 use super::decisions::{Decision, Observation, Origin, decisions, foreign};
+use super::lost_end::follows_retirements;
 use super::observing::translate;
 use super::receipts::Receipt;
 use super::renamed::may_be_renamed;
@@ -89,12 +90,21 @@ impl Findings {
             (decision, finding)
         };
         let mut all = Vec::from_iter(all.into_iter().map(with_finding));
+        let is_export_newer = export
+            .is_some_and(|it| follows_retirements(session.history(), &it.history, &module.name));
         // Among builds that share their signatures, one in force outweighs a revocation, since nothing may be lifted
         // unasked. But a name that an earlier log had itself keeps the standing that it had there.
         all.sort_by_key(|(it, finding)| {
             let is_renamed = !finding.names.contains_key(&it.ruling.signature.bug);
             let is_hearsay = it.origin != Origin::Shared && is_renamed;
-            (it.origin, Reverse(it.era), it.is_undone, is_hearsay, it.ruling.is_revoked)
+            (
+                is_export_newer && it.origin == Origin::Earlier,
+                it.origin,
+                Reverse(it.era),
+                it.is_undone,
+                is_hearsay,
+                it.ruling.is_revoked,
+            )
         });
         Ok(all)
     }

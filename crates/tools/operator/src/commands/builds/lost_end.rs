@@ -115,6 +115,14 @@ pub(super) fn words_on(log: &History, service: &str) -> Vec<Word> {
     words(log).into_iter().filter(|it| it.0.service() == service).flat_map(|it| it.1).collect()
 }
 
+/// Whether `theirs` is a lost end that has all which `log` decided before it last retired `service`.
+pub(super) fn follows_retirements(log: &History, theirs: &History, service: &str) -> bool {
+    shared_blocks(log, theirs).is_some_and(|shared| {
+        let mut since = log.commands().filter(|it| it.0 > theirs.blocks[shared].previous.0);
+        !since.any(|it| matches!(it.1, Command::Retire { service: it } if it == service))
+    })
+}
+
 /// Whether `log` has every block of `theirs`.
 pub(super) fn is_part_of(log: &History, theirs: &History) -> bool {
     log.chain.fleet().id() == theirs.chain.fleet().id() && shared_blocks(log, theirs).is_none()
