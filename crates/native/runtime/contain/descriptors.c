@@ -80,6 +80,25 @@ struct descriptor *cordon_descriptor_reset(int number, enum role role) {
     return entry;
 }
 
+static int highest_copy;
+
+void cordon_note_copy(int number) {
+    cordon_descriptor(number)->duplicated = true;
+    int highest = __atomic_load_n(&highest_copy, __ATOMIC_RELAXED);
+    while (highest < number &&
+           !__atomic_compare_exchange_n(&highest_copy, &highest, number, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED)) {}
+}
+
+/* A count would go wrong for good at the first copy that is closed by a bare system call. */
+bool cordon_has_other_copy(const struct descriptor *entry) {
+    for (int number = __atomic_load_n(&highest_copy, __ATOMIC_RELAXED); number >= 0; number--) {
+        const struct descriptor *other = cordon_descriptor(number);
+        if (!other) number -= number % PAGE_ENTRIES;
+        else if (other != entry && other->connection == entry->connection) return true;
+    }
+    return false;
+}
+
 /* A network socket that the process did not make was inherited, or handed over by another process. */
 static enum role ask_kernel(int number, bool *is_pipe) {
     struct stat status;

@@ -42,6 +42,7 @@ struct descriptor {
     uint32_t unread; /* The bytes that the program has had from a batch, and the kernel still holds. */
     /* The listener's position, for a listener, a datagram socket and a client. */
     uint16_t listener;
+    bool is_late; /* That listener was made after the first client came, as for an FTP transfer. */
     /* Tells apart the connections that have had this descriptor. */
     uint32_t connection;
     /* The recorder's account of this connection's older input. */
@@ -98,6 +99,10 @@ struct descriptor *cordon_descriptor_added(int number);
 struct descriptor *cordon_descriptor_reset(int number, enum role role);
 /* Like `cordon_descriptor`, but asks the kernel about a descriptor whose role is unknown. */
 struct descriptor *cordon_descriptor_classified(int number);
+/* Notes that this descriptor shares its file with another. */
+void cordon_note_copy(int number);
+/* Whether the process has this connection under another number too. */
+bool cordon_has_other_copy(const struct descriptor *entry);
 /* Zero unless it is a socket. */
 int cordon_socket_option(int number, int option);
 /* Whether a read from this connection may return any part of what was sent. */

@@ -167,6 +167,8 @@ static void catch_up(int descriptor) {
         struct record *record = append(header.length);
         *record = header;
         memcpy(record + 1, payload, header.length);
+        /* Nothing more will be heard of another process's connection, and a replay must not wait for its input. */
+        if (header.kind == CORDON_OPEN) header.kind = CORDON_CLOSE, *append(0) = header;
     }
 }
 
@@ -230,6 +232,7 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
             *record = header;
             gather((char *)(record + 1), parts, done, header.length);
             cordon_give_input(record);
+            if (is_newcomer && entry && entry->is_late) cordon_give_opening(record);
             done += header.length;
         } while (done < length);
     }

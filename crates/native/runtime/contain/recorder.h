@@ -89,6 +89,8 @@ void cordon_share_input(const struct record *of_client);
 bool cordon_is_input_shared(const struct record *record);
 /* Passes a whole record on to the other processes, if it is such input. */
 void cordon_give_input(const struct record *record);
+/* Tells them that this process has accepted a further connection. */
+void cordon_give_opening(const struct record *record);
 /* Returns the payload of the next record that one of them has given, or null. */
 const void *cordon_take_input(struct record *header);
 

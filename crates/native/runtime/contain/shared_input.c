@@ -1,7 +1,10 @@
 /* A server with privilege separation reads a login in one process, and the next requests in another. So the processes
  * that a fork leaves with a client also write its input to memory that they share.
  *
- * That memory holds only what each of them could read from the socket anyway, and goes when the connection does. One
+ * One of them may also accept a further connection for the session, as for an FTP transfer, and a replay would wait for
+ * that. So its opening is shared too, but none of its input, since it may be anyone's.
+ *
+ * That memory holds no input but what each of them could read from the socket anyway, and goes when the connection does. One
  * of them may have been taken over, so the others check all that they read there. The recorder's lock guards this file. */
 #include <errno.h>
 #include <string.h>
@@ -38,17 +41,26 @@ void cordon_share_input(const struct record *of_client) {
     errno = saved_errno;
 }
 
-void cordon_give_input(const struct record *record) {
-    if (!is_stream_input(record) || !cordon_is_input_shared(record) || seen >= SHARED_BYTES) return;
+/* Returns where the record starts, or SHARED_BYTES if there is no room. */
+static size_t give(const struct record *record) {
     const size_t bytes = record_bytes(record->length);
     const size_t offset = __atomic_fetch_add(&shared->used, bytes, __ATOMIC_RELAXED) & ~(size_t)7;
-    seen = SHARED_BYTES;
-    if (offset > SHARED_BYTES - bytes) return;
+    if (offset > SHARED_BYTES - bytes) return SHARED_BYTES;
     struct record *copy = (struct record *)(shared->records + offset);
-    copy->length = record->length, copy->kind = record->kind;
+    copy->length = record->length, copy->kind = record->kind, copy->listener = record->listener;
     memcpy(copy + 1, record + 1, record->length);
     __atomic_store_n(&copy->time_ns, record->time_ns, __ATOMIC_RELEASE);
-    seen = offset + bytes;
+    return offset;
+}
+
+void cordon_give_input(const struct record *record) {
+    if (is_stream_input(record) && cordon_is_input_shared(record) && seen < SHARED_BYTES)
+        seen = give(record) + record_bytes(record->length);
+}
+
+/* The giver takes nothing here, since it may be a listener. Nor does it skip what it has yet to take. */
+void cordon_give_opening(const struct record *record) {
+    if (shared && seen < SHARED_BYTES && give(record) == seen) seen += record_bytes(record->length);
 }
 
 const void *cordon_take_input(struct record *header) {
@@ -59,7 +71,12 @@ const void *cordon_take_input(struct record *header) {
     header->length = __atomic_load_n(&given->length, __ATOMIC_RELAXED);
     header->kind = __atomic_load_n(&given->kind, __ATOMIC_RELAXED);
     const size_t end = seen + record_bytes(header->length);
-    if (!header->time_ns || !is_stream_input(header) || header->length > PAYLOAD_BYTES_MAX || end > SHARED_BYTES) return NULL;
+    const bool is_opening = header->kind == CORDON_OPEN && !header->length;
+    if (!header->time_ns || !(is_stream_input(header) || is_opening) || header->length > PAYLOAD_BYTES_MAX || end > SHARED_BYTES) return NULL;
+    if (is_opening) {
+        header->connection = cordon_new_connection_number();
+        header->listener = __atomic_load_n(&given->listener, __ATOMIC_RELAXED);
+    }
     seen = end;
     return given + 1;
 }

@@ -13,6 +13,7 @@
 
 static uint16_t listeners;
 static uint16_t datagram_sockets;
+static bool has_accepted;
 bool cordon_any_has_edges;
 
 static bool is_network(int family) { return family == AF_INET || family == AF_INET6; }
@@ -53,16 +54,17 @@ WRAPPER int listen(int descriptor, int backlog) {
     struct descriptor *entry = cordon_descriptor(descriptor);
     if (result || (entry && entry->role == ROLE_LISTENER)) return result;
     entry = change_role(descriptor, ROLE_LISTENER);
-    if (entry) entry->listener = __atomic_fetch_add(&listeners, 1, __ATOMIC_RELAXED);
+    if (entry) entry->listener = __atomic_fetch_add(&listeners, 1, __ATOMIC_RELAXED), entry->is_late = has_accepted;
     return result;
 }
 
 static int accepted(int listener, int client) {
-    cordon_live_serves = true;
+    cordon_live_serves = has_accepted = true;
     struct descriptor *entry = cordon_descriptor_reset(client, ROLE_CLIENT);
     if (!entry) return client;
     const struct descriptor *source = cordon_descriptor(listener);
     entry->listener = source ? source->listener : 0;
+    entry->is_late = source && source->is_late;
     if (cordon_contain_enabled) cordon_record(CORDON_OPEN, client, NULL, 0);
     return client;
 }
@@ -84,12 +86,17 @@ WRAPPER int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t byte
     return result;
 }
 
+/* A process that has left its copies of a client to a child may still fault on what that reads, and passes on. */
+static bool lives_on(const struct descriptor *entry) {
+    return entry->duplicated && (cordon_is_input_shared(&(struct record){.connection = entry->connection}) || cordon_has_other_copy(entry));
+}
+
 /* This runs before the descriptor is closed, because another thread may reuse its number at once. */
 static void closing(int descriptor) {
     struct descriptor *entry = cordon_descriptor(descriptor);
     if (!entry) return;
     /* The server may have learnt of the peer's departure from epoll, with no read. */
-    if (cordon_contain_enabled && is_connection(entry) && !entry->finished && !entry->duplicated && !entry->dropped)
+    if (cordon_contain_enabled && is_connection(entry) && !entry->finished && !entry->dropped && !lives_on(entry))
         cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
     cordon_note_request_over(entry);
     *entry = (struct descriptor){0};
@@ -108,7 +115,7 @@ static int copied(int original, int copy) {
     struct descriptor *source = cordon_descriptor_added(original);
     struct descriptor *entry = source ? cordon_descriptor_reset(copy, ROLE_UNKNOWN) : NULL;
     if (!entry) return copy;
-    source->duplicated = true;
+    cordon_note_copy(original), cordon_note_copy(copy);
     *entry = *source;
     entry->watched = false;
     return copy;

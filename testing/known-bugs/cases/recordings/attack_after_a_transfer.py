@@ -1,9 +1,9 @@
-"""An attack gets no signature if its session has first fetched files over further connections, as any of FTP does.
+"""An attack gets a signature even if its session has first fetched files over further connections, as any of FTP does.
 
 Trigger: another process accepts the transfer's connection, as in vsftpd (user-282). Or the server duplicates it, and
 waits for the client to close it but does not read, as ProFTPD does, and a second transfer follows (user-283).
 Control: the attack is signed after two transfers that the session's own process accepts, and reads to their end.
-Expected failure: the detector stops the attack, but logs `unreproduced`.
+Before the fix: the detector stopped the attack, but logged `unreproduced`.
 """
 
 import socket
@@ -13,7 +13,7 @@ from rig.fleet import LabFleet
 from rig.names import signatures
 from rig.program import PATIENCE, wait_for
 from rig.servers import MAIN, Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <arpa/inet.h>
@@ -81,7 +81,7 @@ def is_signed(host, folder, transfers):
     return signatures(host) == [1]
 
 
-@open_bug("user-282", "user-283")
+@fixed_bug("user-282", "user-283")
 def case():
     plain, forks, lingers = build("plain", 0, 1), build("forks", 1, 1), build("lingers", 0, 0)
     fleet = LabFleet(services=[plain, forks, lingers])
