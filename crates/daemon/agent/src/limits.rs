@@ -306,7 +306,7 @@ pub const LARGE_BODIES_MAX: usize = 4;
 /// A further body waits in its socket for [`CHECK_QUEUE_TIMEOUT`], and is then answered as busy.
 pub const LARGE_BODIES_BYTES_MAX: usize = LARGE_BODIES_MAX * cordon_sandbox::REQUEST_BYTES_MAX;
 
-/// A client that sends nothing of a large body for this long is refused once another needs its memory.
+/// A client that sends nothing of a large body for this long is refused once another needs its memory or its connection.
 pub const LARGE_BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A page of `/v1/log` ends with the block that brings it to this many entries, which bounds the

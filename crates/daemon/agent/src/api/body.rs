@@ -6,9 +6,11 @@ use anyhow::{Result, bail};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 
+use super::crowding;
 use crate::guard::body::Body;
 use crate::guard::body_memory::{BodyMemory, Room};
 use crate::limits::SMALL_BODY_BYTES_MAX;
+use crate::shared::Agent;
 
 /// Reads a body to its end. A large one needs room in `memory`, which is returned with it, and the result is `None`
 /// if no room came in time. Such a body, and one over `bytes_max`, is read too but not kept, so that the client gets
@@ -16,6 +18,7 @@ use crate::limits::SMALL_BODY_BYTES_MAX;
 ///
 /// The read fails if `stalls` completes while the body is still small.
 pub(crate) async fn read_body(
+    agent: &Agent,
     mut body: Incoming,
     bytes_max: usize,
     memory: &BodyMemory,
@@ -30,6 +33,7 @@ pub(crate) async fn read_body(
                 biased;
                 frame = body.frame() => frame,
                 () = memory.is_reclaimed() => bail!("the client has stalled, and others need its memory"),
+                () = crowding::large_body_stalls(agent) => bail!("the client has stalled, and others wait"),
             },
             None if kept.is_none() => body.frame().await,
             None => tokio::select! {

@@ -149,7 +149,8 @@ async fn route(
         (&Method::POST, ["v1", "services", service, "detections"]) => {
             // No body is kept for an unknown service, which `detect` then refuses.
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
-            let read = read_body(body, bytes_max, &agent.detections.reading, pending()).await;
+            let read =
+                read_body(agent, body, bytes_max, &agent.detections.reading, pending()).await;
             let Ok(read) = read else { return cut_short() };
             let Some(body) = read.map(|(body, _)| body) else {
                 agent.metrics.on_detection(agent.label(service), DetectionOutcome::BUSY.name());
