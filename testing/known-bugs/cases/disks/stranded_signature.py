@@ -6,43 +6,19 @@ Before the fix: `cordon revoke` gives up after a minute, and the request stays b
 """
 
 import itertools
-import shutil
-import signal
 
 from rig.fleet import FoundedFleet
-from rig.program import each, wait_for
+from rig.program import wait_for
 from rig.services import bug
+from rig.stranded import strand
 from rig.verdict import expect, fixed_bug, say
-
-
-def unordered(host):
-    return [signature["bug"] for signature in host.call("/v1/confirmed")[1]["signatures"]]
 
 
 @fixed_bug("K36", alone=True)
 def case():
     fleet = FoundedFleet()
-    members, (detector, *others) = fleet.split()
     attacks = map(bug, itertools.count(1))
-
-    def freeze_before_a_block():
-        """Blocks keep their distance in a stream of bugs, and certificates come in between."""
-        for attack in itertools.islice(attacks, 3):
-            detector.detect(attack)
-        for member in members:
-            member.signal(signal.SIGSTOP)
-        if all(len(unordered(host)) == 1 for host in others) and others[0].blocks(attack):
-            return attack
-        for member in members:
-            member.signal(signal.SIGCONT)
-        return None
-
-    attack = wait_for(freeze_before_a_block)
-    lost = [*members, detector]
-    each(lambda host: (host.kill(), shutil.rmtree(host.data), (host.keys / "unordered").unlink(missing_ok=True)), lost)
-    each(lambda host: host.start(), lost)
-    fleet.settle()
-    (name,) = unordered(others[0])
+    attack, name, others = strand(fleet, attacks)
     assert name[:12] in fleet.attempt("status").stdout
     done = fleet.attempt("revoke", name[:12], timeout=180)
     say(done.stdout, done.stderr)
