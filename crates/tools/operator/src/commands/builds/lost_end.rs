@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use cordon_ledger::{BugId, BuildId, Command, Digest, LogIndex, Moved, Services, Signature};
+use bytes::Bytes;
+use cordon_ledger::{BugId, Command, Digest, LogIndex, Moved, Services, Signature};
 
 use super::decisions::{decisions, foreign_number, observers_in};
 use super::hold::{self, Hold};
@@ -17,11 +18,11 @@ use super::observing::{last_word_on_new, translate};
 use super::receipts::Receipt;
 use super::standing::{self, Standing};
 use crate::audit::export::OpenExport;
-use crate::client::evidence::may_prove;
+use crate::client::evidence::{load_program, may_prove};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::client::versions::has_only_new_hosts;
-use crate::commands::exploits::{self, Exploits};
+use crate::commands::exploits;
 use crate::commands::observers::is_partial;
 use crate::commands::submit::submit_command;
 
@@ -253,8 +254,9 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
         for (topic, lost) in words {
             give(session, export, topic, lost, (&mut unsigned, &mut missed))?;
         }
-        for (their_build, exploits) in unsigned {
-            exploits::submit(session, exploits, &export.program(their_build)?)?;
+        for (signature, input) in unsigned {
+            let program = load_program(session, signature.build)?;
+            exploits::submit(session, [(signature, input)].into(), &program)?;
         }
     }
     Ok(missed)
@@ -307,13 +309,35 @@ fn is_lifted(export: &OpenExport, entry: LogIndex, now: &Services, last_shared: 
     ruling.is_some_and(|it| !it.is_revoked && it.entry <= last_shared)
 }
 
-/// `unsigned` gains the exploits that are to be handed in again, each with its build in the export.
+/// The export's evidence for `proved`, with that bug on a build here on which it trips. The same module is tried first.
+fn prove_here(
+    session: &mut Session,
+    export: &OpenExport,
+    service: &str,
+    proved: Signature,
+) -> Result<Option<(Signature, Bytes)>> {
+    let module = export.history.chain.services().build(proved.build).map(|it| &it.module);
+    let now = session.chain().shared_services();
+    let mut builds = Vec::from_iter(now.enrolled(service));
+    builds.sort_by_key(|it| Some(&it.1.module) != module);
+    let copies = export.copies(vec![proved]);
+    for (build, _) in builds {
+        let program = load_program(session, build)?;
+        let mut inputs = copies.values().flat_map(|it| it.0.keys());
+        if let Some(input) = inputs.find(|it| may_prove(&program, it, proved.bug)) {
+            return Ok(Some((Signature { build, ..proved }, input.clone())));
+        }
+    }
+    Ok(None)
+}
+
+/// `unsigned` gains the exploits that are to be handed in again.
 fn give(
     session: &mut Session,
     export: &OpenExport,
     topic: &Topic,
     lost: Command,
-    (unsigned, missed): (&mut Vec<(BuildId, Exploits)>, &mut Missed),
+    (unsigned, missed): (&mut Vec<(Signature, Bytes)>, &mut Missed),
 ) -> Result<()> {
     let (theirs, now) = (&export.history, session.chain().shared_services());
     let then = theirs.chain.services();
@@ -353,25 +377,17 @@ fn give(
     let ruling =
         then.standing(named).filter(|_| session.chain().services().standing(bug).is_none());
     let Some(ruling) = ruling else { return Ok(()) };
-    let proved = ruling.signature;
-    let module = then.build(proved.build).map(|it| &it.module);
-    let Some((build, _)) = now.live().find(|it| Some(&it.1.module) == module) else {
-        missed.entries.push(ruling.entry);
-        return Ok(());
-    };
-    let (program, signature) = (export.program(proved.build)?, Signature { build, ..proved });
-    let mut inputs = export.copies(vec![proved]).into_values().flat_map(|it| it.0.into_keys());
-    match inputs.find(|it| may_prove(&program, it, proved.bug)) {
-        Some(input) if ruling.is_revoked => {
+    match prove_here(session, export, topic.service(), ruling.signature)? {
+        Some((signature, input)) if ruling.is_revoked => {
             standing::revoke(session, signature, None, &input).map(drop)
         }
-        Some(input) => {
+        Some((signature, input)) => {
             if !has_only_new_hosts(session.chain()) {
                 Hold::Import.begin(session, topic.service(), &[&observers])?;
             } else if !observers.is_nobody() && now.observers(signature) != Some(&observers) {
                 submit_command(session, Command::ObserveBug { signature, observers })?;
             }
-            unsigned.push((proved.build, [(signature, input)].into()));
+            unsigned.push((signature, input));
             Ok(())
         }
         None => {
