@@ -17,7 +17,7 @@
 - name: Find out whether a running agent will be restarted
   ansible.builtin.shell:
     cmd: |
-      [ ! -e /var/lib/cordon.restarting ] || { echo unfinished; grep -x wire /var/lib/cordon.restarting; }
+      [ ! -e /var/lib/cordon.restarting ] || { echo unfinished; ! grep -q wire /var/lib/cordon.restarting || echo earlier-wire; }
       [ -S /run/cordon/api.sock ] || exit 0
       [ "$(dpkg-deb --field /var/cache/cordon.deb Version)" = "$(dpkg-query --show --showformat '${Version}' cordon)" ] || echo package
       [ "$(dpkg-deb --field /var/cache/cordon.deb Provides)" = "$(dpkg-query --show --showformat '${Provides}' cordon)" ] || echo wire
@@ -41,6 +41,7 @@
     msg: "This would restart running agents. Give the play `serial: {{ cordon_restarts_at_once }}`, or raise cordon_restarts_at_once."
   when:
     - cordon_restart.stdout | default('') != '' and 'wire' not in cordon_restart.stdout_lines
+    - not (cordon_change_wire | bool and 'earlier-wire' in cordon_restart.stdout_lines)
     - ansible_play_batch | length > cordon_restarts_at_once | int
   any_errors_fatal: true
 
