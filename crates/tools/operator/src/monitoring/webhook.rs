@@ -28,6 +28,8 @@ struct Queues {
     claimed: VecDeque<Queued>,
     /// How many events the post that is under way has.
     posting: usize,
+    /// Whether the program is about to end, and so has no time for a long pause between tries.
+    is_ending: bool,
 }
 
 impl Queues {
@@ -106,7 +108,9 @@ impl Webhook {
 
 /// Waits a while for the queues to empty, and warns of what is left.
 fn finish((queues, changed): &(Mutex<Queues>, Condvar)) -> MutexGuard<'_, Queues> {
-    let (queues, patience) = (queues.lock().expect(NO_PANIC), limits::WEBHOOK_FINISH_WITHIN);
+    let (mut queues, patience) = (queues.lock().expect(NO_PANIC), limits::WEBHOOK_FINISH_WITHIN);
+    queues.is_ending = true;
+    changed.notify_all();
     let waited = changed.wait_timeout_while(queues, patience, |it| it.unposted() > 0);
     let queues = waited.expect(NO_PANIC).0;
     if queues.unposted() > 0 {
@@ -155,8 +159,14 @@ fn deliver(url: &str, (queues, changed): &(Mutex<Queues>, Condvar)) {
                 failure => {
                     let what = failure.map_or("no answer".into(), |status| status.to_string());
                     warn(&format!("the webhook gave {what}; trying again in {} s", gap.as_secs()));
-                    std::thread::sleep(gap);
-                    gap = (gap * 2).min(limits::WEBHOOK_GAP_MAX);
+                    std::thread::sleep(limits::WEBHOOK_GAP);
+                    let (queues, rest) =
+                        (queues.lock().expect(NO_PANIC), gap - limits::WEBHOOK_GAP);
+                    let waited = changed.wait_timeout_while(queues, rest, |it| !it.is_ending);
+                    gap = match waited.expect(NO_PANIC).0.is_ending {
+                        true => limits::WEBHOOK_GAP,
+                        false => (gap * 2).min(limits::WEBHOOK_GAP_MAX),
+                    };
                 }
             }
         }
