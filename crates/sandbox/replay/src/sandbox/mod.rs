@@ -43,7 +43,7 @@ pub(crate) use jail::Jail;
 pub(crate) use judge::is_known;
 use judge::judge;
 pub use judge::{End, Finished, Judged};
-pub(crate) use lacks::{Lack, at_least};
+pub(crate) use lacks::{BACK_END, Lack, at_least};
 pub use lifts::may_damage;
 use lifts::{Lifts, play_past};
 pub(crate) use player::{Ending, Progress, is_answer};

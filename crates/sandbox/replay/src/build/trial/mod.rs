@@ -13,8 +13,8 @@ use cordon_native::{BugName, Class, Event, Fault, Sides, SiteKey, Tolerated, Tra
 use super::config::Config;
 use crate::bundle::{AS_ROOT, EarlySnapshot, Entry, Transport};
 use crate::sandbox::{
-    BENIGN_PROCESSOR, Conditions, Entrance, Jail, Lack, Outcome, Snapshot, Stop, TOLERATED_MAX,
-    at_least, entrances, is_known, lesson,
+    BACK_END, BENIGN_PROCESSOR, Conditions, Entrance, Jail, Lack, Outcome, Snapshot, Stop,
+    TOLERATED_MAX, at_least, entrances, is_known, lesson,
 };
 use crate::{Bundle, Error};
 use visit::Visit;
@@ -124,7 +124,9 @@ fn call_before_any_input(snapshot: &Snapshot) -> Result<Option<u32>, Error> {
     for entrance in entrances(snapshot)? {
         let probe = entrance.transcript_of(Bytes::from_static(b"\n"));
         let probed = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
-        call = probed.heard.refused.filter(|_| !probed.outlook.has_sent);
+        // A recording has the back end that this probe lacks, so it may get further.
+        let may_read = probed.outlook.has_sent || probed.heard.lacks.contains_key(BACK_END);
+        call = probed.heard.refused.filter(|_| !may_read);
         if call.is_none() {
             break;
         }
