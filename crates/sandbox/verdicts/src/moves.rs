@@ -38,6 +38,24 @@ pub enum Elsewhere {
     Gone,
 }
 
+/// The evidence with a close for each connection that it leaves open, if it leaves any. A replay closes those only after
+/// a while, and another build's time-out may come first.
+fn leaving_at_once(evidence: &Bytes) -> Option<Bytes> {
+    let mut transcript = Transcript::decode(evidence.clone()).ok()?;
+    let mut open = BTreeSet::new();
+    for event in &transcript.events {
+        match *event {
+            Event::Open { connection, .. } | Event::Dial { connection, .. } => {
+                open.insert(connection)
+            }
+            Event::Close { connection } => open.remove(&connection),
+            _ => continue,
+        };
+    }
+    transcript.events.extend(open.iter().map(|&connection| Event::Close { connection }));
+    (!open.is_empty()).then(|| transcript.encode().into())
+}
+
 impl Program {
     /// What becomes of `bug` on the `other` build, and the evidence as that build takes it. `evidence` trips the
     /// bug on this one.
@@ -62,6 +80,11 @@ impl Program {
                     }
                     _ => {}
                 }
+            }
+            if let Some(variant) = leaving_at_once(&theirs).filter(|_| other.takes_transcripts())
+                && let found @ Elsewhere::Named(_) = self.compare(bug, evidence, other, &variant)?
+            {
+                return Ok((found, variant));
             }
         }
         Ok((outcome, theirs))
