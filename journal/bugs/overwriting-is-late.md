@@ -10,6 +10,6 @@ Ids: verdict-262. Fixed.
 
 **Fix.** Each line of a read is text or binary by itself. If the fault comes before the clients leave, the replays for lines, words and bytes do not wait. Whole reads and clients are still dropped by full replays. In three runs of an unoptimised build, the same bugs took 0.15 to 0.83 s.
 
-**Cost.** A printable line of one or two letters in a binary read now stays, as it does in a text. So does a word without which the fault would come only later.
+**Cost.** A printable line of one or two letters in a binary read now stays, as it does in a text. It also left other clients' [tokens](token-that-speeds-the-fault.md) and [tagged words](tagged-word-in-a-binary-read.md) in the evidence.
 
 **Tests.** `deadlines/wordy_attack_is_late.py` in `testing/known-bugs/cases`, and `each_line_of_a_read_is_overwritten_as_text_or_as_binary_data`.

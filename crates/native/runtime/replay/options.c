@@ -58,6 +58,7 @@ long await_input(long descriptor, long flags) {
     const int saved_errno = errno;
     const int ready = library_poll(&(struct pollfd){(int)descriptor, POLLIN, 0}, 1, (int)(limit.tv_sec * 1000 + (limit.tv_usec + 999) / 1000));
     errno = saved_errno;
+    if (!ready) world->has_read_timed_out = true;
     return ready > 0 ? 0 : ready ? -EINTR : -EAGAIN;
 }
 

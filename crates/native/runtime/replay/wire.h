@@ -100,7 +100,8 @@ struct world {
     uint64_t random_length;
     uint64_t random_taken;
     uint64_t name_count;
-    uint8_t mode, has_guess, guess, follows, unused[4]; /* See `Request` in the crate. */
+    uint8_t mode, has_guess, guess, follows; /* See `Request` in the crate. */
+    uint8_t has_read_timed_out, unused[3];
     uint8_t random[RANDOM_MAX];
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */

@@ -17,6 +17,7 @@ use super::draft::Draft;
 use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, own_part};
 use super::sweep::sweep;
 use super::{GaveUp, Search};
+use crate::sandbox::Ending;
 
 /// Looking for spare bytes among many needed ones gets one such share of the spare time. One connection's reads are most
 /// often the attack alone.
@@ -24,6 +25,8 @@ const ONE_SENDER_SHARES: u32 = 25;
 const SEVERAL_SENDERS_SHARES: u32 = 2;
 /// Shorter runs of printable bytes are common in any binary data.
 const BINARY_WORD_BYTES_MIN: usize = 6;
+/// A word of this length gets the care of a victim's even on one connection, which may be a proxy's. An attack has few.
+const LONG_WORD_BYTES_MIN: usize = 8;
 /// So many needed words are told apart from their neighbours. Each further one keeps the rest of a read's words.
 const NEEDED_WORDS_MAX: usize = 64;
 /// The replays for trying binary data place by place, from each of its ends.
@@ -92,6 +95,13 @@ fn words(piece: Piece) -> impl Iterator<Item = Piece> {
     runs(piece, u8::is_ascii_alphanumeric).filter(|(_, run)| run[0].is_ascii_alphanumeric())
 }
 
+/// The long words of a read's lines of text, each without its first letter. That may be a tag which the fault needs.
+fn untagged_words(read: Piece) -> impl Iterator<Item = Piece> {
+    let words = lines(read).filter(|line| is_text(line.1)).flat_map(words);
+    let long = words.filter(|word| word.1.len() > LONG_WORD_BYTES_MIN);
+    long.map(|((at, offset), word)| ((at, offset + 1), &word[1..]))
+}
+
 /// The `serial`th made-up word of this length, if there are so many.
 fn made_up_word(mut serial: usize, length: usize, is_number: bool) -> Option<Vec<u8>> {
     let mut word = vec![b'0'; length];
@@ -149,10 +159,14 @@ impl Search<'_> {
         if !self.overwrite_phrases(kept, Limit::Shared)? {
             self.overwrite_phrases(kept, Limit::PerSender)?;
         }
-        let senders = HashSet::<_>::from_iter(self.reads(kept).map(|((at, _), _)| self.sender(at)));
-        let shares = if senders.len() > 1 { SEVERAL_SENDERS_SHARES } else { ONE_SENDER_SHARES };
+        let shares =
+            if self.has_several_senders(kept) { SEVERAL_SENDERS_SHARES } else { ONE_SENDER_SHARES };
         self.overwrite_binary(kept, Limit::RowAfter(start + spare / shares))?;
         Ok(self.draft.transcript(kept).0)
+    }
+
+    pub(super) fn has_several_senders(&self, kept: &[usize]) -> bool {
+        HashSet::<_>::from_iter(self.reads(kept).map(|((at, _), _)| self.sender(at))).len() > 1
     }
 
     /// A read's connection, or a datagram's position.
@@ -193,6 +207,8 @@ impl Search<'_> {
     }
 
     fn overwrite_binary(&mut self, kept: &[usize], limit: Limit) -> Result<(), GaveUp> {
+        let binary = self.reads(kept).filter(|read| !is_text(read.1));
+        self.patch(kept, &renamings(binary.flat_map(untagged_words)), Limit::Shared)?;
         if !self.overwrite_places(kept, limit, |_| ())? {
             self.overwrite_values(kept, limit)?;
             self.overwrite_places(kept, limit, <[_]>::reverse)?;
@@ -210,18 +226,20 @@ impl Search<'_> {
         kept.iter().filter_map(|at| Some(((*at, 0), &self.draft.input(*at)?[..])))
     }
 
-    /// The runs of equal bytes in binary lines, except those that overwriting would not change. A byte or two that
-    /// tell a flood's reads apart are serial numbers, and so is a stand-in's own part.
+    /// The runs of equal bytes in binary reads, except those that overwriting would not change. A byte or two that
+    /// tell a flood's reads apart are serial numbers, and so is a stand-in's own part. One sender's lines of text are left
+    /// out, since an attack needs most of those.
     fn binary_runs<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
         let (places, binary): (Vec<_>, Vec<_>) =
             self.reads(kept).filter(|read| !is_text(read.1)).unzip();
+        let tries_text = self.has_several_senders(kept);
         let runs = places.into_iter().enumerate().flat_map(move |(nth, place)| {
             let own = own_part(&binary, nth);
             let is_serial = binary.len() > UNMASKED_READS_MAX
                 && (own.len() < SECRET_BYTES_MIN.min(binary[nth].len())
                     || binary[nth][own.clone()].iter().all(u8::is_ascii_digit));
             lines((place, binary[nth]))
-                .filter(|line| !is_text(line.1))
+                .filter(move |line| tries_text || !is_text(line.1))
                 .flat_map(|line| runs(line, |byte| *byte))
                 .filter(move |((_, offset), _)| !(is_serial && own.contains(offset)))
         });
@@ -287,7 +305,13 @@ impl Search<'_> {
                 }
             }
             let reads = reads.into_iter().map(|(at, read)| (at, read.into())).collect();
-            let is_taken = run.is_empty() || self.try_with(kept, reads)?;
+            let is_taken = match run[..] {
+                [] => true,
+                [one] if one.bytes.len() >= LONG_WORD_BYTES_MIN => {
+                    self.try_patiently(kept, reads)?
+                }
+                _ => self.try_with(kept, reads)?,
+            };
             row = if is_taken { 0 } else { row + usize::from(run.len() == 1) };
             if let (false, Limit::Shared | Limit::PerSender, [patch]) = (is_taken, limit, &run[..])
             {
@@ -300,6 +324,21 @@ impl Search<'_> {
             Ok(is_taken)
         })?;
         Ok(settled.is_empty() && !is_cut_short)
+    }
+
+    /// Like [`Search::try_with`], but it waits for a fault that comes later, as one may behind a wrong password.
+    fn try_patiently(
+        &mut self,
+        kept: &[usize],
+        reads: Vec<(usize, Bytes)>,
+    ) -> Result<bool, GaveUp> {
+        let ending = std::mem::replace(&mut self.ending, Ending::Usual);
+        let is_taken = self.try_with(kept, reads)?;
+        match (is_taken, ending) {
+            (true, Ending::Abrupt) => self.hasten(kept)?,
+            _ => self.ending = ending,
+        }
+        Ok(is_taken)
     }
 
     /// Replaces these reads if the fault comes all the same. It must reach as far, since the evidence will be replayed

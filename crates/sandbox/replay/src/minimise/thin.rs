@@ -62,14 +62,18 @@ impl Search<'_> {
     }
 
     /// Most of the remaining replays lack the fault. If that comes before the clients leave, they need not wait for it.
-    fn hasten(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+    /// Among several senders they do, since a word that only speeds the fault may be a victim's.
+    pub(super) fn hasten(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        if self.has_several_senders(kept) {
+            return Ok(());
+        }
         let overrun_bytes = self.overrun_bytes;
         self.ending = Ending::Abrupt;
-        if !matches!(self.trial(kept)?, Trial::Reproduced(_)) || self.overrun_bytes < overrun_bytes
-        {
+        let trial = self.trial(kept);
+        if !matches!(trial, Ok(Trial::Reproduced(_))) || self.overrun_bytes < overrun_bytes {
             (self.ending, self.overrun_bytes) = (Ending::Usual, overrun_bytes);
         }
-        Ok(())
+        trial.map(drop)
     }
 
     /// Runs a step that leaves a transcript with the fault wherever it stops.

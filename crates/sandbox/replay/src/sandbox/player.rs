@@ -27,7 +27,7 @@ pub struct Outlook {
     pub has_timer: bool,
     /// Whether the server still held a connection at the end, although its other side had closed.
     pub is_stuck: bool,
-    /// Whether the server hung up with no reply while its client stayed, as at a short time-out.
+    /// Whether the server hung up while its client stayed, either with no reply or after a read had timed out.
     pub has_timed_out: bool,
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
     pub silent_events: usize,
@@ -46,7 +46,8 @@ pub struct Progress {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Ending {
     Usual,
-    /// Nothing does. That is several times as quick, but the absence of a fault then shows nothing.
+    /// Nothing does, unless a thread is asleep in the middle of its work. That is several times as quick, but the absence
+    /// of a fault then shows nothing.
     Abrupt,
 }
 
@@ -80,14 +81,16 @@ pub fn play(
         outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
         watch.check_budget_if_due()?;
     }
-    if ending == Ending::Abrupt {
+    if ending == Ending::Abrupt && watch.world.get(Word::Dozing)? <= 1 {
         return Ok(());
     }
     if watch.peers.has_open_connection() {
-        let was_waiting = outlook.silent_events > 0 && watch.peers.server_holds_connection();
+        let was_held = watch.peers.server_holds_connection();
         linger(watch, &LINGER_MS)?;
-        outlook.has_timed_out =
-            was_waiting && !watch.peers.has_answered && !watch.peers.server_holds_connection();
+        let is_silent = outlook.silent_events > 0 && !watch.peers.has_answered;
+        outlook.has_timed_out = was_held
+            && !watch.peers.server_holds_connection()
+            && (is_silent || watch.world.has_read_timed_out()?);
         outlook.has_timer = has_timer(watch)?;
         watch.peers.close(None);
         flush(watch)?;

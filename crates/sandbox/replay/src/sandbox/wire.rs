@@ -280,6 +280,11 @@ impl World {
         Ok(usize::try_from((self.get(Word::ForksAndChildren)? >> 32) as i32).unwrap_or(0))
     }
 
+    /// Whether `SO_RCVTIMEO` has ended a read. The library of an older build never lets it.
+    pub fn has_read_timed_out(&self) -> io::Result<bool> {
+        Ok(self.get(Word::ModeAndGuess)?.to_le_bytes()[4] != 0)
+    }
+
     pub fn set(&self, word: Word, value: u64) -> io::Result<()> {
         self.0.write_all_at(&value.to_le_bytes(), word as u64 * 8)
     }

@@ -1,0 +1,43 @@
+"""A server waits on a timer after each wrong token, and its third request overflows whatever the first two were.
+
+Trigger: two clients send valid tokens of six letters before the attack, all through a proxy's connection.
+Control: without the timer, the evidence holds neither token.
+Expected failure: with it, the evidence holds a token.
+"""
+
+from rig.recordings import FreshDetector
+from rig.verdict import expect, open_bug
+
+SOURCE = r"""
+#include <poll.h>
+static void serve(int client) {
+    static int count;
+    for (char line[128] = ""; read(client, line, 16) > 0;) {
+        unsigned sum = 0;
+        if (++count == 3) second_bug(line);
+        for (char *at = line; *at > ' '; at++) sum += *at;
+        send(client, sum % 26 ? "no" : "ok", 2, MSG_NOSIGNAL);
+        if (sum % 26) poll(0, 0, MILLISECONDS);
+    }
+}
+"""
+TOKENS = [(it + bytes([ord("h") + -sum(it) % 26])).ljust(16) for it in (b"qzjxk", b"wvkqz")]
+
+
+def leaks(name, milliseconds):
+    detector = FreshDetector(name, SOURCE.replace("MILLISECONDS", str(milliseconds)))
+    with detector.connect() as proxy:
+        for token in TOKENS:
+            proxy.sendall(token)
+            assert proxy.recv(2) == b"ok"
+        proxy.sendall(b"x" * 16)
+    assert detector.signs(1)
+    evidence = detector.evidence()
+    detector.fleet.stop()
+    return any(token in evidence for token in TOKENS)
+
+
+@open_bug("verdict-305", needs=["libssl-dev", "openssl"])
+def case():
+    assert not leaks("prompt", 0)
+    expect(not leaks("timed", 300), "the evidence holds no token")
