@@ -1,6 +1,6 @@
 """Exports have no order for a fleet whose build has fixed one of their bugs.
 
-Trigger: the earlier export has a bug observed, and the later enforces it. Both have another bug, which this fleet lacks.
+Trigger: the earlier export has a bug observed, and the later enforces it. Both have a bug that this fleet lacks.
 Control: a fleet that imports only the later export blocks the first bug. Each import exits with 1, for the other bug.
 Expected failure: after both imports, in either order, the first bug's exploit passes.
 """
