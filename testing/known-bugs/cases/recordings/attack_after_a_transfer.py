@@ -2,12 +2,14 @@
 
 Trigger: another process accepts the transfer's connection, as in vsftpd (user-282). Or the server duplicates it, and
 waits for the client to close it but does not read, as ProFTPD does, and a second transfer follows (user-283).
+Or there are four transfers, and an earlier client holds up the replay (verdict-320).
 Control: the attack is signed after two transfers that the session's own process accepts, and reads to their end.
 Before the fix: the detector stopped the attack, but logged `unreproduced`.
 """
 
 import socket
 from contextlib import suppress
+from pathlib import Path
 
 from rig.fleet import LabFleet
 from rig.names import signatures
@@ -28,6 +30,7 @@ static long read_line(int client, char *line, long capacity) {
 }
 static void do_LOGIN(char *s) { is_known = 1; }
 static void do_CWD(char *s) { char name[8]; if (is_known) sink = *strcpy(name, s); } /* The planted bug. */
+static void do_WAIT(char *s) { if (access("warm", F_OK)) sleep(600); } /* Only the live server has the file. */
 static void do_PORT(char *s) {
     struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
     socklen_t size = sizeof address;
@@ -61,10 +64,12 @@ def build(name, forks, reads):
     return command_server(name, SOURCE, main, [f"-DFORKS={forks}", f"-DREADS={reads}"])
 
 
-def is_signed(host, folder, transfers):
+def is_signed(host, folder, transfers, follows_another=False):
     host.service = folder.name
+    Path("warm").touch()
     server = Server(host, folder, "always")
     wait_for(lambda: any(it["detector"] for it in host.status().get("servers", [])))
+    assert not follows_another or server.serves(b"WAIT here\n")
     with connect(server.port) as session, session.makefile("rb") as replies:
         session.sendall(b"LOGIN ada\n")
         assert replies.read(2) == b"ok"
@@ -81,10 +86,15 @@ def is_signed(host, folder, transfers):
     return signatures(host) == [1]
 
 
-@fixed_bug("user-282", "user-283")
+@fixed_bug("user-282", "user-283", "verdict-320")
 def case():
     plain, forks, lingers = build("plain", 0, 1), build("forks", 1, 1), build("lingers", 0, 0)
-    fleet = LabFleet(services=[plain, forks, lingers])
+    held = build("held", 0, 1)
+    fleet = LabFleet(services=[plain, forks, lingers, held])
     assert is_signed(fleet.hosts[-1], plain, transfers=2)
     expect(is_signed(fleet.hosts[-2], forks, transfers=1), "it is signed after a transfer by another process")
     expect(is_signed(fleet.hosts[-3], lingers, transfers=2), "it is signed after transfers whose end was not read")
+    expect(
+        is_signed(fleet.hosts[-4], held, transfers=4, follows_another=True),
+        "it is signed after four transfers, whatever an earlier client did",
+    )

@@ -71,7 +71,10 @@ impl Search<'_> {
         let owners = self.draft.suspects.iter().chain(self.draft.owners.iter().rev());
         let recent = Vec::from_iter(owners.copied().filter(|owner| seen.insert(*owner)));
         if reach == Reach::All {
-            return self.find_company(&recent, reach);
+            return match self.find_company(&recent, reach)? {
+                None => self.find_with_later_clients(&recent),
+                found => Ok(found),
+            };
         }
         let callers = recent.iter().filter(|it| it.is_client()).take(FEW_CLIENTS);
         match first_found(callers, |it| self.find_with_replies(*it))? {
@@ -93,6 +96,21 @@ impl Search<'_> {
         let parts =
             tails.flat_map(|tail| [0, END_EVENTS].map(|it| ends(&events, opening + it, tail)));
         first_found(parts.chain([events.clone()]), |kept| self.find_manner(kept))
+    }
+
+    /// A session may need each connection that it has asked for, as for FTP transfers. Earlier clients, or the time
+    /// that has passed, may leave the listener asleep in a replay while those arrive. So this has neither.
+    fn find_with_later_clients(&mut self, recent: &[Owner]) -> Found {
+        let (draft, began) = (&self.draft, self.draft.by_owner[&recent[0]][0]);
+        let is_later = |it: &&Owner| it.is_client() && draft.by_owner[it][0] >= began;
+        let clients = Vec::from_iter(recent.iter().filter(is_later));
+        if !(2..=WINDOW_CLIENTS).contains(&clients.len()) {
+            return Ok(None);
+        }
+        let mut kept = Vec::from_iter(clients.iter().flat_map(|it| draft.plain_events_of(**it)));
+        kept.sort_unstable();
+        self.draft.clock = Clock::default();
+        self.find_manner(kept)
     }
 
     /// Tries a client with the replies that it drew from connections that were dialled before it came.
