@@ -38,6 +38,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-110 | [An exploit whose replay did not finish on another build got no signature there](unfinished-on-another-build.md) |
 | core-260 | [One outbreak took 1.22 s to confirm among liars](late-under-bad-leaders.md) |
 | core-282 | [0.2.0 enrols a host in a fleet that it cannot read, and names another cause](old-join-at-a-new-fleet.md) |
+| core-301 | [A stranded signature cannot be revoked once its bug has been allowed](stranded-signature-allowed.md) |
 | K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
 | K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
 | K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |
@@ -88,7 +89,11 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
 | tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
 | tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
+| tools-263 | [`revoke` misses the twin entry of a renamed bug](twin-of-a-renamed-bug.md) |
 | tools-302 | [A host that missed a revocation blocks that bug until it has caught up](blocks-before-it-has-caught-up.md) |
+| tools-321 | [A later export loses to an earlier one if this fleet's build renames the bug](later-export-of-a-renamed-bug.md) |
+| tools-322 | [Exports have no order for a fleet whose build has fixed one of their bugs](exports-with-a-fixed-bug.md) |
+| tools-325 | [An import that waits for approvals keeps an observation that a revocation has ended](approved-import-keeps-observing.md) |
 | undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
 | undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
 | undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
@@ -100,10 +105,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-280 | [About 1,000 attacks end a gateway that never asks again](gateway-runs-out-of-failures.md) |
 | undo-281 | [A request that `scanf` or a bare `read` brings is never undone](scanf-has-no-checkpoint.md) |
 | undo-282 | [An attack is answered after its handler has waited briefly](attack-after-a-short-wait.md) |
-| undo-303 | [A worker outruns the note of its connection's registration](late-note-of-a-registration.md) |
 | user-280 | [A harmless call of the C library makes a request impossible to undo](harmless-call-ends-worker.md) |
 | user-281 | [An attack is not undone if the server drains its datagrams first](drained-datagrams.md) |
-| user-282, user-283 | [An attack after a file transfer gets no signature](attack-after-a-transfer.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
 | verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
 | verdict-11, verdict-40 | [A server that misses a file or a variable gets no warning and no doubt](server-misses-a-file.md) |
@@ -129,6 +132,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-282 | [A second start with 1 TiB makes harmless requests `unchecked`](harmless-after-a-vast-start.md) |
 | verdict-284 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
 | verdict-286 | [A bug behind an expired certificate gets no signature](bug-behind-an-expired-certificate.md) |
+| verdict-300, verdict-305 | [The evidence keeps a token without which the fault would only come later](token-that-speeds-the-fault.md) |
 
 ## Fixed
 
@@ -325,6 +329,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-280 | [A member that cannot replay kept its seat once the substitutes were spent](resigned-without-a-substitute.md) |
 | core-281 | [Members redrew without end for a host whose disk was full](redraws-for-a-full-disk.md) |
 | core-283 | [Members redrew without end for a host that could not save a term's key](redraws-for-full-keys.md) |
+| core-300 | [Clients that stalled in large bodies kept a full API for 30 s](stalled-large-bodies-fill-the-api.md) |
 | K16 | [A server can start with an old table](table-saved-late.md) |
 | K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
 | K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
@@ -616,6 +621,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-242 | [`upgrade` says that an observed entry stays blocked](observed-is-called-blocked.md) |
 | tools-260 | [An import's advice brings back a revocation that was undone](advice-revokes-again.md) |
 | tools-261 | [Importing the same export again undoes later decisions](repeated-import-undoes-decisions.md) |
+| tools-262 | [An import drops a lost signature if its bug was allowed before a second enrolment](lost-signature-after-a-second-enrolment.md) |
 | tools-280 | [After a second enrolment, a finished upgrade is called unfinished](finished-upgrade-is-a-gap.md) |
 | tools-281 | [An import drops a lost signature if its bug was allowed before the backup](lost-signature-after-an-allow.md) |
 | tools-282 | [After an import into two builds, `allow` leaves the bug revoked on one](allow-leaves-an-imported-bar.md) |
@@ -628,6 +634,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-303 | [`CordonPaused` paged for ever if its Prometheus scraped no member](paused-alert-without-members.md) |
 | tools-304 | [Two labs could take one loopback address](two-labs-on-one-address.md) |
 | tools-305 | [`cordon host leave` gave up between two draws](leave-gives-up-between-draws.md) |
+| tools-320 | [A later export lifts a signature for good, in a fleet with another build](later-export-on-another-build.md) |
+| tools-323 | [After a failed change of the wire version, the Ansible role refuses a rolling play](role-after-a-failed-wire-change.md) |
+| tools-324 | [`cordon events` ends without trying a webhook that has recovered](events-stop-between-posts.md) |
 | tools-400 | [A second import does not complete an observation for a host that has joined meanwhile](observer-joins-after-the-import.md) |
 | tools-401 | [The agent replaces an override that is a link](override-is-a-link.md) |
 | traitors-1 | [Restarts behind a slow link stretched the lease](slow-link-stretches-the-lease.md) |
@@ -685,6 +694,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-265 | [A signal's handler hides a rewind from the load that it interrupts](handler-hides-a-rewind.md) |
 | undo-266 | [`writev` answers a stopped datagram](writev-answers-dropped-datagram.md) |
 | undo-300, undo-301, undo-302 | [A registration that nobody has seen makes a null pointer end the worker](registration-ends-worker.md) |
+| undo-303 | [A worker outruns the note of its connection's registration](late-note-of-a-registration.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
 | user-2 | [A server that limits its own memory served nobody](own-limit-on-memory.md) |
@@ -695,6 +705,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | user-9 | [An idle datagram server did not name its first attacker](idle-datagram-server-names-nobody.md) |
 | user-220 | [A server that gives each session a namespace gets no signature](session-in-a-new-namespace.md) |
 | user-221 | [A session that checks that it cannot write to its root gets no signature](root-that-looks-writable.md) |
+| user-282, user-283 | [An attack after a file transfer gets no signature](attack-after-a-transfer.md) |
 | verdict-1, record-7 | [A revoked write hides every bug behind it](revoked-write-hides-bugs.md) |
 | verdict-2, verdict-12, public-2 | [Answers that Linux never gives earn false signatures](made-up-answers.md) |
 | verdict-3 | [Raw requests reach only the first listener](only-the-first-listener.md) |
@@ -779,6 +790,11 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-281 | [A crash after deleting many missing files gets no signature](crash-after-clearing-files.md) |
 | verdict-283 | [A timer that removes a folder makes every check `unchecked`](timer-removes-a-folder.md) |
 | verdict-285 | [Overwriting one attack holds up the detector's next bug](plain-bug-behind-overwriting.md) |
+| verdict-301 | [The evidence keeps a tagged word in a binary read](tagged-word-in-a-binary-read.md) |
+| verdict-302 | [A time-out with a reply hides a fault at the end of the stream](time-out-with-a-reply.md) |
+| verdict-303 | [An upgrade calls a bug fixed because the new build's time-out comes first](time-out-at-upgrade.md) |
+| verdict-304 | [A proxy is refused because it runs a program when its back end is down](proxy-that-raises-an-alarm.md) |
+| verdict-320 | [An attack after four or more file transfers gets no signature](attack-after-many-transfers.md) |
 | W9 | [A host starts on a forged block that its snapshot covers](forged-block-under-a-snapshot.md) |
 | W10 | [One revocation leaves a bug blocked if two variants were detected at once](two-names-at-once.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |

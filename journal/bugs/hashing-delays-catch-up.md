@@ -10,4 +10,6 @@ Ids: stress-260. Fixed.
 
 **Fix.** Only a sandbox's start checks every byte. The other two check sizes and dates, as they did before.
 
+Catch-up then took 2.1 to 2.7 s, against 1.5 to 1.7 s for 8c539b8b in the same comparison. So this was not the only cause.
+
 **Test.** `loading_a_build_does_not_read_its_unpacked_files`, which fails without the fix. `a_damaged_byte_in_an_unpacked_build_is_mended` still passes.

@@ -957,3 +957,16 @@ No second reader has checked these.
 - `holding.rs` and clients-41's case send 9,000 checks in place of 300, to fill the larger queue.
 - `minimising.rs` expects a lone line to be overwritten. `unrecorded_ways_to_read.py` has `syscall` as a control. `rig/recordings.py` allows for a detector that has ended.
 - Three planted bugs were renewed for changed code. They apply, but were not run.
+
+## Changes after 53bc130f
+
+| Change | Verdict |
+|---|---|
+| `upgrade_keeps_blocking.py` has its control again | Stricter. It had been **looser** since f98464e0 |
+| `import_of_an_imported_bar.py` runs the import again with `--imported`, if told to | **Looser in form.** Accepted: that is the printed remedy, and the expectation is the same |
+| `overwritten_evidence_at_upgrade.py` accepts an upgrade that stops with a doubt | **Looser.** Accepted: a stop keeps the promise, and the rest has an expected failure |
+| The expected failures of cc-35, cc-49, clients-140, K23, verdict-96, verdict-282, verdict-284 and clients-5 must now pass, and narrower ones remain | As strict or stricter |
+| The tests of the roster's reader on disk went with it, and a new one empties both files | As strict |
+| `calls.rs` uses `semget` and `mq_open` for calls that the sandbox lacks. `notes.c` ends its datagram with a zero. `servers/upgrades.rs` expects the receipt | As strict |
+| The sidecar's rig fails after 120 s, where it hung | Stricter |
+| `write_fails.py` floods only the attacker, so that its build is quick | Not read by another |

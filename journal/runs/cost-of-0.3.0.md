@@ -69,6 +69,35 @@ The machine and the command are those above, with 8c539b8b and 53bc130f in turn.
 
 The first three scenarios broke no promise on either commit. `thirty-bugs` and catch-up had become worse since d6780111, and [one cause](../bugs/hashing-delays-catch-up.md) was found.
 
+## Real servers and two scenarios, at 0e75c67f
+
+A fresh machine of the same kind ran 8c539b8b and 0e75c67f in turn. Its host was contended, so `thirty-bugs` was slower on both than above. The servers' command was `examples/run trial NAME DIR --seed 6211 --variants 35 --legitimate 10`.
+
+| Milliseconds | 8c539b8b | 0e75c67f |
+|---|---|---|
+| Redis: armed everywhere, worst of five bugs | 115, 102, 111 | 787, 787, 752 |
+| Variants that passed, of 35 | 0, 0, 0 | 0, 0, 0 |
+| OpenSSL: `long-name` | 89, 124, 102 | 470, 493, 477 |
+| `many-protocols` | 80, 95, 70 | 646, 603, 556 |
+| `long-list` | 282, 282, 266 | **4,359, 4,484, 4,221** |
+| `stale-responders` | 206, 213, 199 | **5,151, 5,685, 5,155** |
+| `unknown-psk-mode` | Cut off, 134, 147 | **2,864, 3,581, 3,446** |
+| Variants that passed, of 35 | 0 of 28, 0, 0 | **3, 3, 2** |
+| `power-cut`: confirmed, worst | 100, 101, 112 | 151, 123, 158 |
+| Last host immune, worst | 191, 185, 198 | 235, 289, 245 |
+| Slowest catch-up | 1,656, 1,469, 1,643 | 2,671, 2,131, 2,397 |
+| `thirty-bugs`: confirmed, worst | **2,119, 1,163, 1,274** | **2,255, 1,847, 1,779** |
+| Confirmed, median | 447, 392, 429 | 551, 388, 433 |
+| Last host immune, worst | **2,528**, 1,796, 1,530 | **2,895, 2,405, 2,267** |
+| Breaches of `deadline` | 20, 2, 2 | 49, 26, 29 |
+| Breaches of `log_deadline` | 35, 22, 13 | 65, 48, 48 |
+| All four: CPU, s | 1,990, 1,590, 1,599 | 2,216, 1,756, 1,757 |
+| Virtual cores' wait for the host, s | 59, 38, 39 | 52, 12, 23 |
+
+No run blocked a legitimate request. The measurement's limit of 100 s cut off the first OpenSSL trial of 8c539b8b.
+The servers' delay is [verdict-265](../bugs/attack-of-many-needed-bytes.md). With the usual 350 variants, on a loaded machine, OpenSSL's trial passed at 4249bfa4, though one bug took 13.8 s.
+Catch-up and the worst of `thirty-bugs` are still later than in 0.2.0, and that cause is not found. A sandbox still hashes its build as it starts, and each host now [starts each harness once](../bugs/slow-starting-harness-is-late.md).
+
 ## A protected server
 
 - **Commits:** 8c539b8b and 52c7fb57, which is later than the commit above, in turn, three times each, with no warm-up.

@@ -11,8 +11,8 @@ from rig.verdict import expect, open_bug
 SERVE = r"""
     static char page[1 << 16];
     setsockopt(client, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
-    while (send(client, page, sizeof page, MSG_NOSIGNAL) > 0) {}
-    second_bug(line);
+    while (line[0] == 'x' && send(client, page, sizeof page, MSG_NOSIGNAL) > 0) {}
+    if (line[0] == 'x') second_bug(line);
 """
 
 
