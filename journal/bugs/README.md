@@ -105,6 +105,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-280 | [About 1,000 attacks end a gateway that never asks again](gateway-runs-out-of-failures.md) |
 | undo-281 | [A request that `scanf` or a bare `read` brings is never undone](scanf-has-no-checkpoint.md) |
 | undo-282 | [An attack is answered after its handler has waited briefly](attack-after-a-short-wait.md) |
+| undo-340 | [A rewind keeps a registration if another thread has used a second epoll descriptor](registration-in-a-second-set.md) |
 | user-280 | [A harmless call of the C library makes a request impossible to undo](harmless-call-ends-worker.md) |
 | user-281 | [An attack is not undone if the server drains its datagrams first](drained-datagrams.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |

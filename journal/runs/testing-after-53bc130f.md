@@ -1,6 +1,6 @@
 # Testing after 53bc130f
 
-Four independent tests examined commit 53bc130f and the changes just before it. Five more attacked the fixes that followed. The testers were models, and the machine was loaded.
+Four independent tests examined commit 53bc130f and the changes just before it. Others attacked the fixes that followed. The testers were models, and the machine was loaded.
 
 | Part | Found | Held |
 |---|---|---|
@@ -13,6 +13,7 @@ Four independent tests examined commit 53bc130f and the changes just before it. 
 | Fixes to the sandbox | verdict-300–305, all regressions | Six servers each of 8c539b8b and 53bc130f audit, and stay blocked |
 | Fixes to the protocol | core-300, a regression, and core-301 | Three versions kept one log. Two more loads kept every promise |
 | Fixes to the tools | tools-320–325. Two were regressions | Imports from 0.2.0, and beside its hosts |
+| Second fixes to the runtime and the recorder | undo-340, a regression. Its fix stays, since the bugs that it mended ended a worker at the first attack | 18,582 attacks on three threads with epoll, with no loss or hang |
 
 The stricter judge of B3 ran on a record of 28 hosts, 18 faults and 59,106 calls: 62 rows held, and none broke. The simulator passed 13,560 fresh seeds with four seats. `scripts/plant-bugs` found 16 planted bugs and missed none, but 41 were not run to the end.
 

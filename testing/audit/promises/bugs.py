@@ -123,6 +123,7 @@ ROWS_OF = {
     "undo-280": "S4",
     "undo-281": "S4",
     "undo-282": "S1",
+    "undo-340": "S4",
     "user-280": "S4",
     "user-281": "S4",
     "verdict-6": "S7",
