@@ -134,6 +134,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-284 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
 | verdict-286 | [A bug behind an expired certificate gets no signature](bug-behind-an-expired-certificate.md) |
 | verdict-300, verdict-305 | [The evidence keeps a token without which the fault would only come later](token-that-speeds-the-fault.md) |
+| verdict-350 | [A sandbox does not start while its user has many descriptors in flight](descriptors-in-flight.md) |
 
 ## Fixed
 

@@ -17,6 +17,8 @@ Four independent tests examined commit 53bc130f and the changes just before it. 
 
 The stricter judge of B3 ran on a record of 28 hosts, 18 faults and 59,106 calls: 62 rows held, and none broke. The simulator passed 13,560 fresh seeds with four seats. `scripts/plant-bugs` found 16 planted bugs and missed none, but 41 were not run to the end.
 
+At f60b3afa, on a loaded machine, the trials of dnsmasq, memcached, gearmand, nginx with TLS and Redis passed with seed 6211. The demo kept every promise.
+
 ## Costs
 
 [The deadlines](cost-of-0.3.0.md) were measured. Each bug's file has its own cost, and none of those was timed on a quiet machine. An eligible host with a year's log starts in 0.40 s, up from 0.11 s.

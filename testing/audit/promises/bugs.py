@@ -154,6 +154,7 @@ ROWS_OF = {
     "verdict-286": "S7",
     "verdict-300": "S11",
     "verdict-305": "S11",
+    "verdict-350": "",
 }
 
 
