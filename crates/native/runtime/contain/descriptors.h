@@ -26,6 +26,12 @@ struct asker {
     uint32_t connection, replies;
 };
 
+/* The thread that last changed a descriptor's registration in one epoll set. */
+struct changer {
+    int set;
+    const void *thread;
+};
+
 struct descriptor {
     uint8_t role; /* An `enum role`. */
     bool tls;
@@ -61,7 +67,7 @@ struct descriptor {
     bool watched;
     int watcher;
     struct epoll_event watch;
-    const void *changer; /* Its thread. */
+    struct changer changers[2];
 };
 
 /* The source of the input that this thread read last. */
@@ -101,6 +107,8 @@ struct descriptor *cordon_descriptor_reset(int number, enum role role);
 struct descriptor *cordon_descriptor_classified(int number);
 /* Notes that this descriptor shares its file with another. */
 void cordon_note_copy(int number);
+/* Null unless this epoll descriptor is one of the last two in which the registration has changed. */
+struct changer *cordon_changer_in(struct descriptor *entry, int watcher);
 /* Whether the process has this connection under another number too. */
 bool cordon_has_other_copy(const struct descriptor *entry);
 /* Zero unless it is a socket. */

@@ -80,19 +80,27 @@ ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t
 /* The log puts this back just before the action that needs it runs. */
 static __thread struct {
     int watcher, descriptor;
+    uint32_t connection;
     bool watched;
     struct epoll_event watch;
     const void *changer;
 } earlier;
 
-/* Another thread's later registration replaces this thread's wholly, so it stays. */
+static const void *changer_of(int descriptor, int watcher) {
+    const struct changer *changer = cordon_changer_in(cordon_descriptor(descriptor), watcher);
+    return changer ? __atomic_load_n(&changer->thread, __ATOMIC_SEQ_CST) : NULL;
+}
+
+/* Another thread's later registration in the same set replaces this thread's wholly, so it stays. It may also have closed
+ * the connection. */
 static void restore_watch(void *unused) {
     (void)unused;
-    struct descriptor *entry = cordon_descriptor(earlier.descriptor);
-    if (__atomic_load_n(&entry->changer, __ATOMIC_SEQ_CST) != &cordon_undo) return;
+    const void *latest = changer_of(earlier.descriptor, earlier.watcher);
+    if ((latest && latest != &cordon_undo) || cordon_descriptor(earlier.descriptor)->connection != earlier.connection) return;
     epoll_ctl(earlier.watcher, EPOLL_CTL_DEL, earlier.descriptor, NULL);
     if (earlier.watched) epoll_ctl(earlier.watcher, EPOLL_CTL_ADD, earlier.descriptor, &earlier.watch);
-    entry->changer = earlier.changer;
+    struct changer *changer = cordon_changer_in(cordon_descriptor(earlier.descriptor), earlier.watcher);
+    if (changer) changer->thread = earlier.changer;
 }
 
 /* Whether another thread may get an event that the present registration could not give it. */
@@ -111,13 +119,16 @@ int cordon_logged_epoll_ctl(int watcher, int operation, int descriptor, struct e
     bool adds = operation == EPOLL_CTL_ADD;
     bool known = is_connection(entry) && (adds ? !entry->watched : entry->watched && entry->watcher == watcher);
     bool one_shot = known && (entry->watch.events | (wanted ? wanted->events : 0)) & EPOLLONESHOT;
+    struct action *restoring = NULL;
     if (!known || one_shot || watcher != cordon_undo.watcher || !cordon_undo.loop_frame_count || may_hand_over(watcher, descriptor, wanted)) {
         cordon_undo_commit();
-    } else if (cordon_undo_note(restore_watch, NULL, false)) {
-        earlier = (__typeof__(earlier)){watcher, descriptor, entry->watched, entry->watch, entry->changer};
+    } else if ((restoring = cordon_undo_note(restore_watch, NULL, false))) {
+        earlier = (__typeof__(earlier)){watcher, descriptor, entry->connection, entry->watched, entry->watch, changer_of(descriptor, watcher)};
         cordon_undo_save(&earlier, sizeof earlier);
     }
-    return epoll_ctl(watcher, operation, descriptor, event);
+    const int result = epoll_ctl(watcher, operation, descriptor, event);
+    if (result && restoring && cordon_undo_open()) restoring->run = NULL;
+    return result;
 }
 
 /* ---- The pass calls these just before the operation that they describe. */

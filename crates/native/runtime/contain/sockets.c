@@ -144,21 +144,35 @@ WRAPPER int dup3(int original, int copy, int flags) { return redirected(original
 WRAP_FCNTL(fcntl)
 WRAP_FCNTL(fcntl64)
 
+/* Nothing says which epoll descriptors are copies of each other, so all that have copies count as one set. */
+static int set_of(int watcher) {
+    const struct descriptor *set = cordon_descriptor(watcher);
+    return set && set->duplicated ? -1 : watcher;
+}
+
+struct changer *cordon_changer_in(struct descriptor *entry, int watcher) {
+    const int set = set_of(watcher);
+    return entry->changers[0].set == set ? &entry->changers[0] : entry->changers[1].set == set ? &entry->changers[1] : NULL;
+}
+
 /* The call may wake a thread that changes the registration again, so the note comes first. */
 WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
     struct descriptor *entry = event || operation == EPOLL_CTL_DEL ? cordon_descriptor_added(descriptor) : NULL;
     if (!entry) return NEXT(epoll_ctl)(watcher, operation, descriptor, event);
     const struct descriptor before = *entry;
-    __atomic_store_n(&entry->changer, &cordon_undo, __ATOMIC_SEQ_CST);
+    struct changer *changer = cordon_changer_in(entry, watcher) ?: &entry->changers[before.changers[0].set == set_of(before.watcher)];
+    __atomic_store_n(&changer->thread, &cordon_undo, __ATOMIC_SEQ_CST);
+    changer->set = set_of(watcher);
     entry->watched = operation != EPOLL_CTL_DEL;
     entry->watcher = watcher;
     if (operation != EPOLL_CTL_DEL) entry->watch = *event;
     if (entry->watch.events & EPOLLET) entry->has_edges = cordon_any_has_edges = true;
     const int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
-    if (!result || __atomic_load_n(&entry->changer, __ATOMIC_SEQ_CST) != &cordon_undo) return result;
+    if (!result || __atomic_load_n(&changer->thread, __ATOMIC_SEQ_CST) != &cordon_undo) return result;
+    *changer = before.changers[changer - entry->changers];
+    if (entry->watcher != watcher) return result;
     entry->watched = before.watched;
     entry->watcher = before.watcher;
     entry->watch = before.watch;
-    entry->changer = before.changer;
     return result;
 }

@@ -2,7 +2,7 @@
 
 Trigger: the writer adds the subscriber to an epoll descriptor of its own, between the pause and the rewind.
 Control: the subscriber is served after the attack if the writer does not.
-Expected failure: the rewind leaves the pause in place, so the subscriber is never read again.
+Before the fix: the rewind left the pause in place, so the subscriber was never read again.
 """
 
 import socket
@@ -11,7 +11,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import PATIENCE
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <arpa/inet.h>
@@ -89,7 +89,7 @@ def serves_subscriber(host, folder, kind):
     return False
 
 
-@open_bug("undo-340")
+@fixed_bug("undo-340")
 def case():
     folder = command_server("feed", SOURCE, MAIN)
     fleet = LabFleet(services=[folder])

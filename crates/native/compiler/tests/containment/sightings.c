@@ -94,6 +94,44 @@ SCENE(one_that_another_thread_has_made_too_stays) {
     EXPECT(events_now() == 1);
 }
 
+static void watch_elsewhere(void) { epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, subscriber, &(struct epoll_event){EPOLLIN}); }
+static void watch_in_two_sets(void) { watch_output(), watch_elsewhere(); }
+static void watch_in_other_sets(void) { watch_elsewhere(), watch_elsewhere(), watch_elsewhere(); }
+static void watch_by_copy(void) { epoll_ctl(dup(watcher), EPOLL_CTL_MOD, subscriber, &(struct epoll_event){EPOLLOUT}); }
+static void add_again(void) { epoll_ctl(watcher, EPOLL_CTL_ADD, subscriber, &(struct epoll_event){EPOLLIN}); }
+
+SCENE(a_registration_in_another_set_keeps_nothing) {
+    subscribe();
+    EXPECT(is_undone(watch_output, watch_elsewhere, false) && !events_now());
+    subscribe();
+    EXPECT(is_undone(watch_output, watch_in_other_sets, false) && !events_now());
+}
+
+SCENE(nor_does_it_hide_one_in_the_same_set) {
+    subscribe(), is_undone(watch_output, watch_in_two_sets, false);
+    EXPECT(events_now() == 1);
+}
+
+SCENE(a_copy_of_a_set_is_the_same_set) {
+    subscribe(), is_undone(watch_output, watch_by_copy, false);
+    EXPECT(events_now() == 1);
+}
+
+static void replace_subscriber(void) { dup2(other_word, subscriber); }
+
+SCENE(a_client_that_takes_over_the_number_gets_no_registration) {
+    other_word = client("get"), subscribe();
+    EXPECT(is_undone(watch_output, replace_subscriber, false) && !events_now());
+}
+
+SCENE(a_registration_that_failed_is_not_taken_back) {
+    const int other = epoll_create1(0);
+    subscribe(), watch_output();
+    epoll_ctl(other, EPOLL_CTL_ADD, subscriber, &(struct epoll_event){EPOLLIN}), epoll_ctl(other, EPOLL_CTL_DEL, subscriber, NULL);
+    undo(add_again);
+    EXPECT(events_now() == 1);
+}
+
 static void *wait_once(void *unused) { return events_now(), unused; }
 
 SCENE(so_does_one_that_has_woken_another_thread) {
