@@ -1,13 +1,17 @@
 # A sandbox does not start while its user has many descriptors in flight
 
-Ids: verdict-350. Open.
+Ids: verdict-350. Fixed.
 
 **Found by** a run of CI beside the demo's 2,000 hosts, as the same user.
 
-**How it shows.** `cordon service build` failed with "the replay library cannot reach the supervisor: error 109". Without the demo, 2,335 builds of that server passed.
+**How it showed.** `cordon service build` failed with "the replay library cannot reach the supervisor: error 109". Without the demo, 2,335 builds of that server passed.
 
-**Cause.** Linux counts a user's descriptors in flight across the machine, and refuses to send more once they exceed the sender's limit on open files. A sandbox's limit is 2,048, and its replay library sends descriptors as it starts.
+**Cause.** Linux counts a user's descriptors in flight across the machine, and refuses to send more once they exceed the sender's soft limit on open files. A sandbox's limit was 2,048. The supervisor had the same fault with a shell's usual 1,024.
 
-**Why it is open.** No fix has been tried. The supervisor could send those descriptors instead, or take them with `pidfd_getfd`.
+**Fix.** Both now use the hard limit that Cordon was given, which the sandbox caps at 65,536. The replay library raises its own as it starts, and still uses only the numbers below 2,048, so hosts agree. The supervisor raises its own when a send is refused. A stored library keeps 2,048, so its build needs `cordon upgrade`.
 
-**Test.** `testing/known-bugs/run verdict-350`, an expected failure.
+Sending before the limit is lowered would not do, since each replay sends too. `pidfd_getfd` needs the right to trace, which containers and Yama often deny.
+
+**Cost.** An input that takes its replay over can hold more descriptors, for as long as its budget lasts.
+
+**Test.** The case `descriptors_in_flight.py`.

@@ -10,7 +10,7 @@ struct world *world;
 bool replaying;
 static bool has_said_ready;
 
-/* The descriptors that all of a user's processes have in flight count against this one's small limit. Until a replay
+/* The descriptors that all of a user's processes have in flight count against this one's limit. Until a replay
  * is ready, the supervisor does not take its sleep for idleness, so it can wait for the others to be received. */
 static bool awaited_room_for_descriptor(void) {
     enum { PAUSES_MAX = 500, PAUSE_NS = 10 * 1000 * 1000 };
@@ -63,7 +63,8 @@ int hide(long descriptor) {
     if (descriptor < 0) return descriptor;
     const long hidden = RAW(fcntl, descriptor, F_DUPFD_CLOEXEC, SERVER_DESCRIPTORS);
     RAW(close, descriptor);
-    return hidden;
+    /* The real limit differs between hosts. */
+    return hidden < 2L * SERVER_DESCRIPTORS ? hidden : (RAW(close, hidden), -EMFILE);
 }
 
 void enter_world(int descriptor) {

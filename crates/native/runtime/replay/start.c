@@ -3,6 +3,7 @@
 
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -43,8 +44,17 @@ static _Noreturn void keep(void) {
     __builtin_unreachable();
 }
 
+/* Linux sends no descriptor while the user has more in flight, on the whole machine, than the sender may have open. */
+static void make_room_in_flight(void) {
+    struct rlimit limit = {0};
+    if (RAW(prlimit64, 0, RLIMIT_NOFILE, NULL, &limit) < 0) return;
+    limit.rlim_cur = limit.rlim_max;
+    RAW(setrlimit, RLIMIT_NOFILE, &limit);
+}
+
 __attribute__((constructor)) void start(void) {
     if (channel) return;
+    make_room_in_flight();
     channel = must(hide(0), "keep its channel");
     struct message message;
     int received[3];

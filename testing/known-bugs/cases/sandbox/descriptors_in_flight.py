@@ -2,28 +2,33 @@
 
 Trigger: another process of the same user has sent 2,500 descriptors that nobody has received.
 Control: the same server builds before that.
-Expected failure: the build fails with error 109.
+Expected failure: the build fails with error 109, in the sandbox, or in a supervisor with a shell's usual soft limit.
 """
 
+import resource
 import socket
 
+from rig.program import spawn
 from rig.servers import command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = "void do_name(const char *text) { sink = *text; }"
+UNPRIVILEGED = ("setpriv", "--bounding-set=-sys_resource,-sys_admin")
 
 
-@open_bug("verdict-350", alone=True)
+@fixed_bug("verdict-350", alone=True)
 def case():
-    command_server("before", SOURCE)
+    folder = command_server("app", SOURCE)
+    (folder / "benign").mkdir()
+    (folder / "benign/a").write_text("name ada")
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     near, far = socket.socketpair()
     with near, far, open("/dev/null") as null:
         for _ in range(10):
             socket.send_fds(near, [b"x"], [null.fileno()] * 250)
-        error = ""
-        try:
-            command_server("during", SOURCE)
-        except AssertionError as failure:
-            error = str(failure)
-    assert not error or "error 109" in error, error
-    expect(not error, "the server builds")
+        for soft in (hard, 1024):
+            build = spawn("service", "build", folder, prefix=(*UNPRIVILEGED, "prlimit", f"--nofile={soft}:"))
+            failed = build.wait()
+            assert not failed or "error 109" in build.said(), build.said()
+            expect(not failed, f"the server builds with a soft limit of {soft}")

@@ -25,16 +25,18 @@ use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
 /// Start-up may raise its own limit on the stack this far.
 pub const STACK_BYTES_MAX: u64 = 1 << 30;
 pub const STACK_BYTES: u64 = 8 << 20;
-const LIMITS: [(Resource, u64); 6] = [
-    (Resource::Core, 0),
-    (Resource::Memlock, 0),
-    (Resource::Stack, STACK_BYTES),
-    // The server has 1,024, and the replay library keeps its own above those.
-    (Resource::Nofile, 2048),
+/// Each limit, and how far start-up may raise it where the agent's own allows.
+const LIMITS: [(Resource, u64, u64); 6] = [
+    (Resource::Core, 0, 0),
+    (Resource::Memlock, 0, 0),
+    (Resource::Stack, STACK_BYTES, STACK_BYTES_MAX),
+    // The server has 1,024, and the replay library keeps its own above those. It raises the limit, because it can
+    // send no descriptor while its user has more than that in flight, anywhere on the machine.
+    (Resource::Nofile, 2048, 1 << 16),
     // Every file that the server writes is in memory.
-    (Resource::Fsize, 256 << 20),
+    (Resource::Fsize, 256 << 20, 256 << 20),
     // Pending signals count against the user, whom the sandbox shares with the agent.
-    (Resource::Sigpending, 4096),
+    (Resource::Sigpending, 4096, 4096),
 ];
 
 /// Makes Landlock rules that allow only reading the bundle, and with `start_up` also running it and
@@ -192,10 +194,8 @@ fn command_line(launch: &Launch, root: &Path) -> io::Result<CommandLine> {
 
 fn drop_privileges(is_root: bool) -> io::Result<()> {
     _ = set_real_time(false);
-    for (resource, limit) in LIMITS {
-        let own = getrlimit(resource).maximum.unwrap_or(u64::MAX);
-        let maximum =
-            if resource == Resource::Stack { own.clamp(limit, STACK_BYTES_MAX) } else { limit };
+    for (resource, limit, raised) in LIMITS {
+        let maximum = getrlimit(resource).maximum.unwrap_or(u64::MAX).clamp(limit, raised);
         setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(maximum) })?;
     }
     // Any other user keeps only its ambient capabilities across `exec`, and the unit forbids `capset`.

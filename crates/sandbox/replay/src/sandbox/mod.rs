@@ -300,7 +300,7 @@ impl Shared {
         warm || snapshot.start_up_processor > COLD_START_MAX
     }
 
-    /// A fork that waits has descriptors in flight, of which a user may have only 2,048. So the many sandboxes that
+    /// A fork that waits has descriptors in flight, of which a user may have only so many. So the many sandboxes that
     /// need not be warm make none.
     fn fork_ahead(&self, state: &State) {
         if state.warm.is_none() || self.is_kept(state) {

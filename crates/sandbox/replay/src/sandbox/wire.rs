@@ -13,6 +13,7 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
 };
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use seccompiler::BpfProgramRef;
 
 pub const WAKE_SIGNAL: i32 = 64;
@@ -161,7 +162,16 @@ pub fn send_with(socket: BorrowedFd, bytes: &[u8], descriptors: &[BorrowedFd]) -
         control.push(SendAncillaryMessage::ScmRights(descriptors));
     }
     let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-    sendmsg(socket, &[IoSlice::new(bytes)], &mut control, flags)?;
+    let mut send = || sendmsg(socket, &[IoSlice::new(bytes)], &mut control, flags);
+    match send() {
+        // All of this user's descriptors in flight count against this process's soft limit, which is often 1,024.
+        Err(rustix::io::Errno::TOOMANYREFS) => {
+            let maximum = getrlimit(Resource::Nofile).maximum;
+            setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+                .and_then(|()| send())?
+        }
+        sent => sent?,
+    };
     Ok(())
 }
 
