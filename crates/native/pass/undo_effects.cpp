@@ -22,6 +22,7 @@ const Row Rows[] = {
      "atoi atol atoll atof strlen strnlen strcmp strncmp strcasecmp strncasecmp strcoll strchr strrchr strchrnul strstr "
      "strcasestr strspn strcspn strpbrk memchr memrchr memmem memcmp bcmp tolower toupper localeconv getenv "
      "__fdelt_chk inet_addr htons htonl ntohs ntohl difftime malloc_usable_size "
+     "__cmsg_nxthdr basename:p pthread_mutexattr_destroy "
      "pow powl exp exp2 log log2 log10 sqrt fmod ldexp sin cos tan asin acos atan atan2 sinh cosh tanh floor ceil round "
      "floorl ceill lround llround llroundl lrint llrint llrintl "
      "__dynamic_cast _ZSt11_Hash_bytesPKvmm "
@@ -34,11 +35,14 @@ const Row Rows[] = {
     // Only with the commands that `effectsOfCall` accepts.
     {{Effect::None}, "BIO_ctrl:pilp"},
     {{Effect::None, NoArgument, NoArgument, true},
-     "strerror strerrordesc_np syslog vsyslog __syslog_chk pcre2_match_8 gai_strerror fnmatch "
+     "strerror strerrordesc_np syslog vsyslog __syslog_chk pcre2_match_8 gai_strerror fnmatch tzset "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
     {{Effect::Helper, NoArgument, NoArgument, true, "static_date"}, "localtime gmtime"},
     {{Effect::Helper, NoArgument, NoArgument, true, "static_date_text"}, "ctime asctime"},
     {{Effect::Helper, NoArgument, NoArgument, true, "static_address"}, "inet_ntoa"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "name_error"}, "strerror_r:ipl"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "copy_error"}, "__xpg_strerror_r:ipl"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "match"}, "regexec:pplpi"},
     {{Effect::Frees}, "free _ZdlPv _ZdlPvm _ZdaPv _ZdaPvm _ZdlPvSt11align_val_t _ZdlPvmSt11align_val_t"},
     {{Effect::Allocates},
      "malloc calloc realloc reallocarray strdup strndup memalign aligned_alloc _Znwm _Znam _ZnwmSt11align_val_t "
@@ -64,6 +68,10 @@ const Row Rows[] = {
     {{Effect::Helper, NoArgument, NoArgument, false, "set_option"}, "setsockopt"},
     {{Effect::Helper, NoArgument, NoArgument, true, "print_error"}, "perror"},
     {{Effect::Helper, NoArgument, NoArgument, false, "looking"}, "access"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "seek"}, "lseek:ili"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "new_lock"}, "pthread_mutex_init:pp pthread_rwlock_init:pp pthread_cond_init:pp"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "copy_through"}, "memccpy:ppil"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "cut_path"}, "dirname:p __xpg_basename:p"},
     {{Effect::Helper, 1, 144, false, "looking"}, "stat lstat fstat"},
     {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
     {{Effect::Helper, NoArgument, NoArgument, false, "accept"}, "accept accept4"},
@@ -120,7 +128,7 @@ const Row Rows[] = {
     {{Effect::Varies, 0, 16}, "gettimeofday"},
     {{Effect::Varies, 1, 16}, "clock_gettime"},
     {{Effect::Varies, 1, 144}, "getrusage"},
-    {{Effect::WritesFixed, 0, 4}, "rand_r"},
+    {{Effect::WritesFixed, 0, 4}, "rand_r pthread_mutexattr_init pthread_mutexattr_settype"},
     {{Effect::WritesFixed, 1, 4}, "frexp inet_aton"},
     {{Effect::WritesFixed, 1, 8}, "strtol strtoll strtoul strtoull strtod strtof strtold strtoimax strtoumax modf"},
     {{Effect::WritesFixed, 1, 56, true}, "localtime_r gmtime_r"},
@@ -175,7 +183,7 @@ const llvm::StringMap<Effects> &table() {
 std::optional<Effects> effectsOf(llvm::StringRef function) {
     // The C library's headers rename some calls, and keep their leading arguments.
     if (llvm::is_contained({"fopen64", "open64", "openat64", "pread64", "sendfile64", "stat64", "lstat64", "fstat64",
-                          "posix_fadvise64", "ftello64"}, function))
+                          "posix_fadvise64", "ftello64", "lseek64"}, function))
         function = function.drop_back(2);
     if (function == "__getdelim") function = "getdelim";
     function.consume_front("__isoc99_");

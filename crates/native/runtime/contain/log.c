@@ -139,6 +139,11 @@ static bool in_fresh_block(const char *address, size_t size) {
     return false;
 }
 
+/* The pass calls this before a lock is initialised. Any other memory may be in another thread's or process's sight. */
+void cordon_undo_new_lock(const char *lock) {
+    if (!in_fresh_block(lock, sizeof(pthread_mutex_t))) cordon_undo_commit();
+}
+
 __attribute__((noinline)) static void save_any(const void *address, size_t size) {
     const struct cordon_undo_log *log = &cordon_undo_log;
     /* A rewind frees such a block, whatever it holds. */

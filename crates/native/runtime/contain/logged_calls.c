@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <printf.h>
+#include <regex.h>
 #include <setjmp.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -140,6 +141,11 @@ void cordon_undo_freeing(const void *block, const void *callee) {
 
 void cordon_undo_looking(void) { cordon_undo.has_looked_outside = true; }
 
+/* A rewind closes a file that the request has opened, and so forgets its position. */
+void cordon_undo_seek(int descriptor) {
+    cordon_opened_since_checkpoint(descriptor) ? cordon_undo_looking() : cordon_undo_commit();
+}
+
 /* A rewind drops the owner, and its options with it. */
 void cordon_undo_set_option(int descriptor) {
     if (!is_owner(descriptor) || !has_role(descriptor, ROLE_CLIENT)) cordon_undo_commit();
@@ -151,6 +157,39 @@ void cordon_undo_save_copy(char *to, const char *from) {
 
 void cordon_undo_save_append(char *to, const char *from, size_t length_max) {
     if (cordon_undo_open()) cordon_undo_save(to + strlen(to), strnlen(from, length_max) + 1);
+}
+
+void cordon_undo_copy_through(char *to, const char *from, int last, size_t capacity) {
+    if (!cordon_undo_open()) return;
+    const char *found = memchr(from, last, capacity);
+    cordon_undo_save(to, found ? (size_t)(found + 1 - from) : capacity);
+}
+
+void cordon_undo_cut_path(char *path) {
+    if (path && cordon_undo_open()) cordon_undo_save(path, strlen(path));
+}
+
+/* The two forms of `strerror_r` differ in whether they copy the text of a known error. */
+static void save_error_text(int error, char *to, size_t capacity, bool copies_known) {
+    char trial[256];
+    if (!cordon_undo_open()) return;
+    const int saved_errno = errno;
+    cordon_undo_pause();
+    const char *text = NEXT(strerror_r)(error, trial, sizeof trial);
+    cordon_undo_unpause();
+    errno = saved_errno;
+    const size_t length = strlen(text);
+    if (text == trial || copies_known) cordon_undo_save(to, length < capacity ? length + 1 : capacity);
+}
+
+void cordon_undo_name_error(int error, char *to, size_t capacity) { save_error_text(error, to, capacity, false); }
+void cordon_undo_copy_error(int error, char *to, size_t capacity) { save_error_text(error, to, capacity, true); }
+
+/* The expression is older than the checkpoint, since `regcomp` commits. It keeps the states that a match adds to it. */
+void cordon_undo_match(const regex_t *expression, const char *text, size_t count, regmatch_t *groups) {
+    (void)text;
+    if (!cordon_undo_open() || !expression || expression->no_sub) return;
+    count > LOG_BYTES ? cordon_undo_commit() : cordon_undo_save(groups, count * sizeof *groups);
 }
 
 /* The C library allocates its tables for wide characters and for messages at their first use, and keeps them. */

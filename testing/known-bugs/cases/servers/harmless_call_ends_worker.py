@@ -3,14 +3,14 @@
 Trigger: the request first calls `memccpy`, as e2guardian's do, or `CMSG_NXTHDR`, as coturn's do,
 or one of the others below.
 Control: the server outlives the same attack after `memcpy`.
-Expected failure: the worker ends.
+Before the fix: the worker ended.
 """
 
 from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <pthread.h>
@@ -45,7 +45,7 @@ def outlives_attack(host, folder, call):
     return False
 
 
-@open_bug("user-280")
+@fixed_bug("user-280")
 def case():
     folder = command_server("items", SOURCE, flags=["-fno-inline"])  # As at -O0, `CMSG_NXTHDR` is then a call.
     fleet = LabFleet(services=[folder])

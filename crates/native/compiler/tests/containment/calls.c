@@ -110,6 +110,40 @@ SCENE(a_job_that_was_read_from_a_named_pipe_is_not_lost) {
     EXPECT(total == 1);
 }
 
+static void skip_byte(void) { total = 1, lseek(file, 1, SEEK_CUR); }
+
+SCENE(the_position_in_an_older_file_agrees_with_memory) {
+    file = fileno(tmpfile());
+    attack(skip_byte);
+    EXPECT(lseek(file, 0, SEEK_CUR) == total);
+}
+
+static pthread_mutex_t *old_mutex;
+static void renew_mutex(void) { total = 1, pthread_mutex_init(old_mutex, NULL); }
+
+SCENE(a_lock_that_others_can_reach_stays_made) {
+    old_mutex = memset(malloc(sizeof *old_mutex), 1, sizeof *old_mutex);
+    attack(renew_mutex);
+    EXPECT(total == 1 && !pthread_mutex_trylock(old_mutex));
+}
+
+static void *mapping;
+static bool has_written;
+
+static void write_at_end_of_page(void) {
+    static volatile size_t capacity = 4096;
+    char *end = (char *)mapping + 4096;
+    memccpy(end - 3, "ab", 0, capacity), strerror_r(EPIPE, end, capacity), strerror_r(9999, end - 20, capacity);
+    __asm__ volatile("movb $1, (%0)" : : "r"(&has_written)); /* No rewind undoes this. */
+}
+
+SCENE(only_the_bytes_that_a_call_writes_are_logged) {
+    mapping = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    mprotect((char *)mapping + 4096, 4096, PROT_NONE);
+    undo(write_at_end_of_page);
+    EXPECT(*(volatile bool *)&has_written && !memcmp(mapping, (char[4096]){0}, 4096));
+}
+
 static void open_data(void) { open("data", O_RDONLY); }
 
 SCENE(the_lock_on_a_file_outlasts_an_attack_that_opens_it) {

@@ -13,6 +13,7 @@
 #include <netdb.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <regex.h>
 #include <stdarg.h>
 #include <string.h>
 #include <sys/epoll.h>
@@ -38,6 +39,9 @@ int __asprintf_chk(char **made, int level, const char *format, ...) noexcept;
 void __syslog_chk(int priority, int level, const char *format, ...);
 void *cordon_pool_block(char *block, size_t bytes, uint32_t origin);
 size_t *pcre2_get_ovector_pointer_8(void *match);
+int __xpg_strerror_r(int error, char *to, size_t capacity) noexcept;
+char *__xpg_basename(char *path) noexcept;
+char *dirname(char *path) noexcept;
 }
 
 namespace {
@@ -70,6 +74,14 @@ pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
 #define UNDER_MUTEX(call) WORK(add(call), add(1), add(pthread_mutex_unlock(&mutex)))
 #define UNDER_TABLE(call) WORK(add(call), add(1), add(pthread_rwlock_unlock(&table)))
+
+// Each expression builds its automaton as it matches.
+regex_t *expression(int flags) {
+    regex_t *made = new regex_t;
+    return regcomp(made, "([a-z]+),(7|8) (p.*)", REG_EXTENDED | flags), made;
+}
+regex_t *withGroups = expression(0), *withoutGroups = expression(REG_NOSUB);
+template <class Type> Type *newBlock() { return hide((Type *)malloc(sizeof(Type))); }
 
 std::map<int, int> tree = {{1, 1}, {2, 2}, {3, 3}, {5, 5}, {8, 8}, {13, 13}};
 std::list<int> queue = {1, 2, 3}, spare = {4, 5};
@@ -123,6 +135,13 @@ const work works[] = {
     WORK(add(fnmatch("?[[:alpha:]]", "\xc3\xa9x", 0))),
     WORK(add(localtime(&moment)->tm_hour, gmtime(&moment)->tm_hour), addText(ctime(&moment)), addText(asctime(&state.date))),
     WORK(addText(inet_ntoa({1}))),
+    WORK(tzset(), addText(tzname[1])),
+    WORK(addText(strerror_r(EPIPE, OUT, 100)), addText(strerror_r(9999, OUT, 100)), addText(strerror_r(9999, OUT + 100, 4))),
+    WORK(add(__xpg_strerror_r(EPIPE, OUT, 50), __xpg_strerror_r(9999, OUT + 50, 50), __xpg_strerror_r(EPIPE, OUT + 100, 4))),
+    WORK(add(regexec(withGroups, TEXT, 6, (regmatch_t *)OUT, 0), regexec(withGroups, "\xc3\xa9", 0, nullptr, 0))),
+    WORK(add(regexec(withoutGroups, TEXT, 6, (regmatch_t *)8, 0))),
+    WORK(cmsghdr parts[2] = {{sizeof *parts}}; msghdr message = {.msg_control = parts, .msg_controllen = sizeof parts};
+         add(CMSG_NXTHDR(&message, parts) - parts)),
 
     WORK(addAndFree(strcpy((char *)malloc(8), "a")), addAndFree(calloc(1, 8)), addAndFree(strdup(TEXT)), addAndFree(strndup(TEXT, 3))),
     WORK(addAndFree(reallocarray(realloc(strdup(TEXT), 5000), 3, 5000))),
@@ -137,6 +156,7 @@ const work works[] = {
     WORK(add(openat(AT_FDCWD, "page", O_RDONLY) > 0, fopen("page", "r") != nullptr)),
     WORK(add(access("page", R_OK), stat("page", VARYING(struct stat)))),
     WORK(add(lstat("page", VARYING(struct stat)))),
+    WORK(int file = open("page", O_RDONLY); add(lseek(file, 3, SEEK_SET), read(file, OUT, 8), lseek(file, 0, SEEK_END), close(file))),
     WORK(OPENED(add(fgets(OUT, 20, page), fseek(page, 2, SEEK_SET), fread(OUT + 30, 1, 5, page), getc(page), fgetc(page)))),
     WORK(epoll_event event = {EPOLLIN}; add(epoll_ctl(around.watcher, EPOLL_CTL_ADD, around.own, &event)),
          epoll_ctl(around.watcher, EPOLL_CTL_DEL, around.own, nullptr)),
@@ -156,6 +176,12 @@ const work works[] = {
     UNDER_TABLE(pthread_rwlock_timedwrlock(&table, &never)),
     UNDER_TABLE(pthread_rwlock_clockrdlock(&table, CLOCK_MONOTONIC, &never)),
     UNDER_TABLE(pthread_rwlock_clockwrlock(&table, CLOCK_MONOTONIC, &never)),
+    WORK(auto *made = newBlock<pthread_mutex_t>(); add(pthread_mutex_init(made, nullptr), pthread_mutex_lock(made)), add(pthread_mutex_unlock(made))),
+    WORK(auto *made = newBlock<pthread_mutex_t>(); auto *kind = (pthread_mutexattr_t *)OUT; add(pthread_mutexattr_init(kind)),
+         add(pthread_mutex_init(made, kind), pthread_mutexattr_destroy(kind), pthread_mutex_lock(made))),
+    WORK(add(pthread_mutexattr_settype((pthread_mutexattr_t *)OUT, PTHREAD_MUTEX_RECURSIVE))),
+    WORK(auto *made = newBlock<pthread_rwlock_t>(); add(pthread_rwlock_init(made, nullptr), pthread_rwlock_wrlock(made)), add(pthread_rwlock_unlock(made))),
+    WORK(add(pthread_cond_init(newBlock<pthread_cond_t>(), nullptr))),
     WORK(if (!_setjmp(state.varying.target)) _longjmp(state.varying.target, 1)),
     WORK(if (!setjmp(state.varying.target)) longjmp(state.varying.target, 1)),
     WORK(if (!sigsetjmp(state.varying.target, 1)) siglongjmp(state.varying.target, 1)),
@@ -191,6 +217,8 @@ const work works[] = {
     WORK(state.place = TEXT, add(strsep(&state.place, " "), strsep(&state.place, "!"))),
     WORK(size_t n = hide(9); memcpy(OUT, TEXT, n), memmove(OUT + 10, TEXT, n), add(mempcpy(OUT + 20, TEXT, n)), memset(OUT + 30, 1, n)),
     WORK(size_t n = hide(30); strncpy(OUT, TEXT, n), add(stpncpy(OUT + 40, TEXT, n)), bzero(OUT + 80, n), explicit_bzero(OUT + 120, n)),
+    WORK(add(memccpy(OUT, TEXT, ',', hide(100)), memccpy(OUT + 100, TEXT, '!', hide(5)))),
+    WORK(addText(basename(TEXT)), addText(dirname(state.paths[0])), addText(__xpg_basename(state.paths[1])), addText(dirname(nullptr))),
     WORK(strcpy(OUT, TEXT), add(stpcpy(OUT + 40, TEXT))),
     WORK(strcat(TEXT, hide("!"))),
     WORK(strncat(TEXT, hide("!?!"), hide(2))),

@@ -10,6 +10,7 @@ struct state {
     long sum;
     double real;
     char text[256];
+    char paths[2][16];
     char *place;
     struct tm date;
     union {
