@@ -51,7 +51,7 @@ const Row Rows[] = {
     {{Effect::ReadsInput},
      "read:ipl __read_chk:ipll readv:ipi recv:ipli __recv_chk:iplli recvfrom:iplipp __recvfrom_chk:ipllipp recvmsg:ipi "
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
-     "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi pselect:ippppp epoll_pwait2:ipipp __fread_chk:plllp fscanf:pp"},
+     "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi pselect:ippppp epoll_pwait2:ipipp __fread_chk:plllp fscanf:pp scanf:p"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "SSL_read_ex"}, "SSL_read_ex:pplp SSL_peek_ex:pplp"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc_unlocked"}, "getc_unlocked:p fgetc_unlocked:p __uflow:p"},

@@ -1,4 +1,4 @@
-/* Stand-ins for the reads of a client's stream whose length is not known beforehand: `fscanf` and `getdelim`.
+/* Stand-ins for the reads of a client's stream whose length is not known beforehand: `fscanf`, `scanf` and `getdelim`.
  *
  * The C library reads into memory of its own choosing, which is then exchanged with the program's. So that memory has the
  * displaced bytes until the commit, and a second exchange after a rewind puts them back. */
@@ -210,13 +210,26 @@ static int scan_client(FILE *stream, const char *format, va_list targets, struct
     return result;
 }
 
+static int scan_stream(FILE *stream, const char *format, va_list targets, struct frame *caller) {
+    cordon_undo_commit();
+    if (is_live_client(stream->_fileno)) return scan_client(stream, format, targets, caller);
+    const int result = vfscanf(stream, format, targets);
+    cordon_note_input(stream->_fileno, false, caller);
+    return result;
+}
+
 int cordon_logged_fscanf(FILE *stream, const char *format, ...) {
     va_list targets;
     va_start(targets, format);
-    cordon_undo_commit();
-    const bool is_client = is_live_client(stream->_fileno);
-    const int result = is_client ? scan_client(stream, format, targets, CALLER) : vfscanf(stream, format, targets);
-    if (!is_client) cordon_note_input(stream->_fileno, false, CALLER);
+    const int result = scan_stream(stream, format, targets, CALLER);
+    va_end(targets);
+    return result;
+}
+
+int cordon_logged_scanf(const char *format, ...) {
+    va_list targets;
+    va_start(targets, format);
+    const int result = scan_stream(stdin, format, targets, CALLER);
     va_end(targets);
     return result;
 }

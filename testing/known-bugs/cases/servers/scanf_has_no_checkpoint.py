@@ -1,7 +1,7 @@
-"""A request that is read by `scanf` or a bare system call is never undone.
+"""A request that is read by a bare system call is never undone.
 
-Trigger: a confirmed null pointer comes to an armed server that reads in one of those ways.
-Control: with `fscanf(stdin, ...)`, the attacker is dropped, and the next client is served.
+Trigger: a confirmed null pointer comes to an armed server that reads by `syscall(SYS_read, ...)`.
+Control: with `fscanf(stdin, ...)` or `scanf`, the attacker is dropped, and the next client is served.
 Expected failure: the worker ends.
 """
 
@@ -45,8 +45,8 @@ def outlives_attack(fleet, host, folder):
 
 @open_bug("undo-281")
 def case():
-    control, *triggers = (command_server(name, "", SOURCE.replace("READ", it) + LOOP) for name, it in WAYS.items())
-    fleet = LabFleet(services=[control, *triggers])
-    assert outlives_attack(fleet, fleet.hosts[-1], control)
-    for host, folder in zip(fleet.hosts, triggers, strict=False):
-        expect(outlives_attack(fleet, host, folder), f"a worker that reads by {folder.name} goes on")
+    *controls, trigger = (command_server(name, "", SOURCE.replace("READ", it) + LOOP) for name, it in WAYS.items())
+    fleet = LabFleet(services=[*controls, trigger])
+    for host, folder in zip(fleet.hosts, controls, strict=False):
+        assert outlives_attack(fleet, host, folder)
+    expect(outlives_attack(fleet, fleet.hosts[-1], trigger), "a worker that reads by a bare system call goes on")

@@ -14,6 +14,13 @@ SCENE(a_stopped_scan_gives_back_what_it_overwrote) {
     EXPECT(total == 0);
 }
 
+SCENE(so_does_one_of_standard_input) {
+    dup2(client("1 666\n"), STDIN_FILENO);
+    EXPECT(scanf("%ld", &total) == 1);
+    if (scanf("%ld", &total) > 0) crash();
+    EXPECT(total == 1 && is_dropped(STDIN_FILENO));
+}
+
 SCENE(so_does_one_with_every_kind_of_field) {
     static int position = 7;
     static double price = 1.5;
