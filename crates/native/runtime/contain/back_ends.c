@@ -12,6 +12,10 @@ static __thread bool has_clients;
 static __thread unsigned jobs_in_a_row;
 /* The client that was read last in this turn of the event loop, until a back end is asked on its behalf. */
 static __thread struct asker latest;
+/* Counts the questions to all back ends, to order them with clients' requests. */
+static uint64_t question_count;
+/* The number of the question whose answer has just been failed, until the thread reads, waits or asks again. */
+static __thread uint64_t failed_question;
 
 static void earn(int *account, int count) {
     if (__atomic_load_n(account, __ATOMIC_RELAXED) < FAILURES_MAX) __atomic_add_fetch(account, count, __ATOMIC_RELAXED);
@@ -31,19 +35,28 @@ static struct descriptor *still_waiting(struct asker asker) {
 }
 
 void cordon_note_request(int descriptor) {
-    const struct descriptor *source = cordon_descriptor(descriptor);
+    struct descriptor *source = cordon_descriptor(descriptor);
+    failed_question = 0;
     latest = is_client(source) ? (struct asker){descriptor, source->connection, source->replies} : (struct asker){0};
-    if (is_client(source)) note_traffic();
+    if (is_client(source)) note_traffic(), source->question = __atomic_load_n(&question_count, __ATOMIC_RELAXED) + 1;
 }
 
 /* Other clients' questions may queue behind a repeated one, so only the first counts, even if it is nobody's. */
 void cordon_note_question(struct descriptor *back_end) {
     if (!back_end->owes_answer && !still_waiting(back_end->asker)) back_end->asker = latest;
     latest = (struct asker){0};
+    back_end->question = __atomic_add_fetch(&question_count, 1, __ATOMIC_RELAXED);
+    failed_question = 0;
 }
 
+/* A question that was queued for a later turn is nobody's. But if the program reacts to its failure by giving up a request
+ * that is older, that was probably the cause. This is less sure, so it pays for no further try. */
 void cordon_note_request_over(struct descriptor *client) {
-    if (client->has_lost_answer) earn(&earned_by_giving_up, FAILURES_PER_CALL);
+    if (!is_client(client)) return;
+    const bool is_given_up = client->question && client->question <= failed_question;
+    if (client->has_lost_answer || is_given_up) earn(&earned_by_giving_up, client->has_lost_answer ? FAILURES_PER_CALL : 1);
+    if (is_given_up) failed_question = 0;
+    client->question = 0;
     client->has_lost_answer = false;
     client->replies++;
 }
@@ -70,5 +83,6 @@ bool cordon_is_out_of_failures(void) { return __atomic_load_n(&earned_by_giving_
 void cordon_note_lost_answer(const struct descriptor *back_end) {
     struct descriptor *client = still_waiting(back_end->asker);
     if (client) client->has_lost_answer = true;
+    failed_question = back_end->question;
     __atomic_sub_fetch(&earned_by_giving_up, 1, __ATOMIC_RELAXED);
 }

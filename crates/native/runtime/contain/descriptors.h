@@ -59,6 +59,8 @@ struct descriptor {
     bool owes_answer;
     bool has_lost_answer;
     uint32_t replies;
+    /* The number of a back end's last question, or of the first that may follow a client's unanswered request. */
+    uint64_t question;
     /* Of an epoll descriptor: the thread that last waited on it, how many are waiting, and whether they take turns. */
     const void *waiter;
     int waiting;

@@ -2,7 +2,7 @@
 
 Trigger: its loop writes each question once the back end is writable, and an attack's answer leads to a null pointer.
 Control: a loop that writes the question at once outlives 1,200 attacks.
-Expected failure: the worker ends.
+Before the fix: the worker ended.
 """
 
 import socket
@@ -11,7 +11,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import background
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 long first, *items[2] = {&first};
@@ -91,7 +91,7 @@ def outlives_attacks(writes_later):
     return True
 
 
-@open_bug("undo-280")
+@fixed_bug("undo-280")
 def case():
     assert outlives_attacks(writes_later=0)
     expect(outlives_attacks(writes_later=1), "the worker outlives every attack")
