@@ -185,7 +185,9 @@ static void try_failing_read(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
     if (undo->checkpoint.kind == AT_ATTEMPT) try_rewinding(fault);
     if (undo->checkpoint.kind != AT_READ || undo->verdict != UNJUDGED) return;
-    if (cordon_batch_count() || !cordon_is_owner_certain()) cordon_try_blaming(fault);
+    /* A datagram may need no reply, so a program that has looked for the next one may have gone on to other work. */
+    const bool has_looked_further = undo->redo.has_drained && has_role(undo->owner, ROLE_DATAGRAM);
+    if (cordon_batch_count() || !cordon_is_owner_certain() || has_looked_further) cordon_try_blaming(fault);
     if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_failing_last_reader(fault);
 }
 

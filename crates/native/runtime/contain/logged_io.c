@@ -81,7 +81,19 @@ static void discard_peeked(int descriptor, int flags) {
 
 /* Whether this read gathers another datagram, before the last has been served. */
 static bool gathers_datagrams(int descriptor) {
+    if (cordon_undo.redo.has_drained && cordon_undo.redo.reads) return false;
     return is_owner(descriptor) && cordon_undo.owner_awaits_reply && !cordon_descriptor(descriptor)->is_examined && cordon_has_only_read();
+}
+
+/* A read that would find nothing is not made, so that the last datagram keeps its checkpoint. A search's runs find the same. */
+static bool finds_no_datagram(int descriptor, int flags) {
+    struct undo *undo = &cordon_undo;
+    if (flags & ~MSG_DONTWAIT || undo->is_handler_shared || !undo->redo.input_bytes) return false;
+    undo->redo.reads++;
+    if (undo->redo.stage == REDO_RUNNING) return undo->redo.has_drained;
+    const int status = fcntl(descriptor, F_GETFL);
+    const bool may_wait = status < 0 || !(flags || status & O_NONBLOCK);
+    return undo->redo.has_drained = !may_wait && !NEXT(poll)(&(struct pollfd){descriptor, POLLIN, 0}, 1, 0) && cordon_undo_open();
 }
 
 /* A request may run only once its stream has ended. */
@@ -109,6 +121,7 @@ static size_t stored_bytes(ssize_t length, size_t capacity) { return length < 0 
     for (const struct iovec *own = (given_parts);;) {                                                           \
         bool is_next_datagram = cordon_undo.owner == (descriptor) && has_role(descriptor, ROLE_DATAGRAM);       \
         bool gathers = is_next_datagram && gathers_datagrams(descriptor);                                       \
+        if (gathers && finds_no_datagram(descriptor, flags)) return errno = EAGAIN, -1;                         \
         cordon_undo_commit();                                                                                   \
         struct iovec stage = {NULL, capacity_of(own, count)};                                                   \
         stage.iov_base = cordon_stage_input(descriptor, stage.iov_len, flags);                                  \

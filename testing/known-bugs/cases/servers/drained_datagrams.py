@@ -1,8 +1,9 @@
 """An attack is not undone if the server reads datagrams until none is left, and then runs them, as NSD does.
 
-Trigger: a null pointer comes alone. An overrun comes just ahead of another client's datagram.
+Trigger: an overrun comes just ahead of another client's datagram.
 Control: a server that runs each datagram as it reads it drops both attacks, and answers the other client.
-Expected failure: the null pointer ends the worker, and the overrun is answered.
+Both servers outlive a null pointer that comes alone.
+Expected failure: the overrun is answered.
 """
 
 import select
@@ -87,5 +88,5 @@ def case():
     fleet = LabFleet(services=folders)
     control, trigger = (armed(fleet, host, folder) for host, folder in zip(fleet.hosts, folders, strict=False))
     assert answers(control, OVERRUN, b"GET 0") == [False, True] and answers(control, NULL) == [False]
+    assert answers(trigger, NULL) == [False]
     expect(answers(trigger, OVERRUN, b"GET 0") == [False, True], "only the other client is answered")
-    expect(answers(trigger, NULL) == [False], "the server outlives a lone null pointer")

@@ -261,6 +261,54 @@ SCENE(a_gateway_that_gives_up_each_attack_outlives_them_all) {
     }
 }
 
+/* The question is written in a later turn than its client was read in. */
+APART void fail_queued_question(int busy) {
+    int back_end = back_end_with("done");
+    TURN();
+    write(back_end, "attack", 6);
+    TURN();
+    if (busy) say(busy, "get"), read(busy, input, sizeof input);
+    if (read(back_end, input, 4) == 4) crash();
+    hang_up(back_end);
+}
+
+SCENE(so_does_one_that_asks_in_a_later_turn) {
+    for (int attacks = 0; attacks < 2400; attacks++) {
+        int own = client_of(AF_UNIX, SOCK_STREAM, "attack");
+        receive(own);
+        TURN();
+        fail_queued_question(0);
+        if (attacks % 2) write(own, "502", 3);
+        close(own), close(peers[own]), close(peers[own] - 1);
+    }
+}
+
+SCENE(a_notice_to_the_waiting_client_does_not_pay_for_each_try) {
+    int own = client("attack");
+    rig_at_end = end_well, receive(own);
+    TURN();
+    for (int tries = 0; tries < 1100; tries++) fail_queued_question(0), write(own, "!", 1);
+    EXPECT(false);
+}
+
+SCENE(nor_does_a_reply_to_a_later_request) {
+    rig_at_end = end_well;
+    for (int busy = client(""), tries = 0; tries < 1100; tries++) fail_queued_question(busy), write(busy, "k", 1);
+    EXPECT(false);
+}
+
+SCENE(nor_one_that_is_sent_in_a_later_turn) {
+    rig_at_end = end_well;
+    for (int busy = client(""), tries = 0; tries < 1100; tries++) {
+        say(busy, "get"), receive(busy);
+        TURN();
+        fail_queued_question(0);
+        TURN();
+        write(busy, "k", 1);
+    }
+    EXPECT(false);
+}
+
 SCENE(a_timer_is_not_the_only_clients_work) {
     int own = client("get");
     fd_set watched = {0};
@@ -297,17 +345,65 @@ SCENE(an_attack_is_not_answered_because_its_handler_has_waited) {
     }
 }
 
+SCENE(a_loop_of_bare_system_calls_does_not_blame_its_client_for_a_timer) {
+    int own = client("get");
+    syscall(SYS_read, own, input, sizeof input), syscall(SYS_write, own, "ok", 2), syscall(SYS_poll, NULL, 0, 1);
+    overrun();
+    EXPECT(!is_dropped(own) && !rig_named.ss_family);
+}
+
+static bool blocks_signals(void) {
+    sigset_t blocked;
+    return pthread_sigmask(SIG_BLOCK, NULL, &blocked), sigismember(&blocked, SIGTERM);
+}
+
+APART int drain(int port, char (*datagrams)[8]) {
+    int count = 0;
+    while (recvfrom(port, datagrams[count], 8, MSG_DONTWAIT, NULL, NULL) > 0) count++;
+    return count;
+}
+
+static char datagrams[4][8];
+
+SCENE(a_datagram_is_undone_though_the_next_read_found_none) {
+    int port = client_of(AF_INET, SOCK_DGRAM, "attack");
+    if (drain(port, datagrams) && !strcmp(*datagrams, "attack")) total++, crash();
+    commit();
+    EXPECT(total == 0 && !**datagrams && !blocks_signals());
+}
+
+SCENE(a_timer_that_follows_such_a_read_costs_that_datagram_nothing) {
+    int port = client_of(AF_INET, SOCK_DGRAM, "note");
+    total = drain(port, datagrams), overrun(), commit();
+    EXPECT(total == 1 && !strcmp(*datagrams, "note") && !blocks_signals());
+}
+
+SCENE(a_datagram_that_follows_such_a_read_is_alone) {
+    int port = client_of(AF_INET, SOCK_DGRAM, "note");
+    drain(port, datagrams), say(port, "attack");
+    if (drain(port, datagrams) && !strcmp(*datagrams, "attack")) total++, crash();
+    commit();
+    EXPECT(total == 0 && !strcmp(*datagrams, "note"));
+}
+
+SCENE(a_server_that_drains_its_datagrams_gets_them_all_and_its_errors) {
+    int port = client_of(AF_INET, SOCK_DGRAM, "1");
+    say(port, "2"), say(port, "3"), await_client(port, POLLIN, -1);
+    EXPECT(drain(port, datagrams) == 3 && errno == EAGAIN && *datagrams[2] == '3');
+    struct sockaddr peer;
+    getsockname(peers[port], &peer, &(socklen_t){sizeof peer}), connect(port, &peer, sizeof peer);
+    say(port, "4"), close(peers[port]);
+    EXPECT(recv(port, input, 1, MSG_DONTWAIT) == 1);
+    unseen(SYS_write, port, "?", 1), unseen(SYS_poll, (long)&(struct pollfd){port, 0, 0}, (void *)1, -1);
+    EXPECT(!drain(port, datagrams) && errno == ECONNREFUSED);
+}
+
 static char request[64];
 
 APART size_t receive_in_pieces(int own, size_t piece) {
     size_t length = 0;
     for (ssize_t more; (more = recv(own, request + length, piece, MSG_DONTWAIT)) > 0;) length += more;
     return length;
-}
-
-static bool blocks_signals(void) {
-    sigset_t blocked;
-    return pthread_sigmask(SIG_BLOCK, NULL, &blocked), sigismember(&blocked, SIGTERM);
 }
 
 SCENE(a_job_that_follows_several_reads_by_the_loop_costs_that_client_nothing) {

@@ -54,6 +54,12 @@ SCENE(only_the_attacks_own_allocations_fail) {
     EXPECT(served == 6 && refused == 2);
 }
 
+SCENE(a_worker_that_keeps_a_journal_outlives_an_attack) {
+    const int journal = fileno(tmpfile());
+    for (const char *job = "s!s"; *job; job++) apply(*job), write(journal, job, 1);
+    EXPECT(served == 2 && refused == 1);
+}
+
 SCENE(another_requests_allocation_does_not_fail_in_vain) {
     char *volatile old = malloc(24);
     commit();
