@@ -69,6 +69,7 @@ void cordon_undo_waiting(struct frame *frame) {
 void cordon_note_awaited(bool has_idled) {
     struct undo *undo = &cordon_undo;
     if (undo->pauses) return;
+    if (has_idled && !undo->owner_awaits_reply) cordon_end_handler();
     undo->has_awaited_owner |= has_idled || !undo->owner_awaits_reply;
 }
 
