@@ -10,7 +10,6 @@
 #include <sys/ioctl.h>
 #include <sys/select.h>
 #include <sys/sendfile.h>
-#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -47,8 +46,6 @@ bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
 
 bool cordon_before_write(int descriptor) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
-    const bool is_unproved = cordon_undo_open() && cordon_undo.has_refused && !cordon_is_owner_certain();
-    if (is_unproved && !cordon_is_own_log(descriptor) && cordon_inode_of(descriptor, S_IFREG)) cordon_undo_failing();
     if (!cordon_is_own_log(descriptor)) cordon_undo_commit();
     if (cordon_undo.owned_by_loop && !is_owner(descriptor) && is_connection(entry)) cordon_undo.owned = false;
     if (!cordon_is_dropped(descriptor)) return true;
