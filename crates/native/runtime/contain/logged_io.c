@@ -86,7 +86,6 @@ static bool gathers_datagrams(int descriptor) {
 }
 
 /* A read that would find nothing is not made, so that the last datagram keeps its checkpoint. A search's runs find the same. */
-static bool hears_of_leftovers(int descriptor, int flags);
 static bool finds_no_datagram(int descriptor, int flags) {
     struct undo *undo = &cordon_undo;
     if (flags & ~MSG_DONTWAIT || undo->is_handler_shared || !undo->redo.input_bytes) return false;
@@ -94,8 +93,7 @@ static bool finds_no_datagram(int descriptor, int flags) {
     if (undo->redo.stage == REDO_RUNNING) return undo->redo.has_drained;
     const int status = fcntl(descriptor, F_GETFL);
     const bool may_wait = status < 0 || !(flags || status & O_NONBLOCK);
-    return undo->redo.has_drained = !may_wait && cordon_undo_open() &&
-           (hears_of_leftovers(descriptor, flags) || !NEXT(poll)(&(struct pollfd){descriptor, POLLIN, 0}, 1, 0));
+    return undo->redo.has_drained = !may_wait && !NEXT(poll)(&(struct pollfd){descriptor, POLLIN, 0}, 1, 0) && cordon_undo_open();
 }
 
 /* A request may run only once its stream has ended. */
