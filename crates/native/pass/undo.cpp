@@ -70,8 +70,6 @@ std::optional<Effects> effectsOfCall(const CallBase &call) {
     const Function *callee = call.getCalledFunction();
     if (!callee || !callee->isDeclarationForLinker()) return std::nullopt;
     std::optional<Effects> effects = effectsOf(callee->getName());
-    if (callee->getName() == "syscall")
-        if (auto *number = dyn_cast<ConstantInt>(call.getArgOperand(0)); !number || !number->isZero()) return std::nullopt;
     if (!effects) return std::nullopt;
     if (!effects->parameters.empty() && !hasParameters(*call.getFunctionType(), effects->parameters)) return std::nullopt;
     if (effects->name == "BIO_ctrl" && !asksAboutKernelTls(call)) return std::nullopt;

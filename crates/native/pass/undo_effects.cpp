@@ -56,7 +56,6 @@ const Row Rows[] = {
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc_unlocked"}, "getc_unlocked:p fgetc_unlocked:p __uflow:p"},
     {{Effect::ReadsInput}, "fgets_unlocked:pip fread_unlocked:pllp __fread_unlocked_chk:plllp"},
-    {{Effect::ReadsInput, NoArgument, NoArgument, false, "bare_read"}, "syscall"},
     {{Effect::StandIn},
      "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi SSL_write_ex:pplp open:pi openat:ipi close:i shutdown:ii "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "

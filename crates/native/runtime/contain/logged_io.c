@@ -179,10 +179,6 @@ ssize_t cordon_logged_read(int descriptor, void *buffer, size_t capacity) {
     return receive(descriptor, buffer, capacity, NULL, CALLER);
 }
 
-long cordon_logged_bare_read(long number, int descriptor, void *buffer, size_t capacity) {
-    RECEIVE(descriptor, ONE_PART(buffer, capacity), 1, 0, syscall(number, descriptor, into->iov_base, into->iov_len), CALLER)
-}
-
 ssize_t cordon_logged_readv(int descriptor, const struct iovec *parts, int count) {
     if (count == 1) return receive(descriptor, parts->iov_base, parts->iov_len, NULL, CALLER);
     RECEIVE(descriptor, parts, count, 0, readv(descriptor, into, (int)into_count), CALLER)
