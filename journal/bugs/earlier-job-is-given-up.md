@@ -10,4 +10,8 @@ Ids: undo-267. Open.
 
 **A failed attempt.** We failed an allocation only if its client was certain (the commit "Try failing only a known client's allocation"). The job then stayed. But every null pointer in a job from a queue ended its worker, even if the allocation was the attack's own, and four other tests and scenes failed. That loses the whole queue at each attack, where this bug needs an attack that allocates nothing.
 
+**A second failed attempt.** We let the allocation fail, but took that back and ended the worker if the run then wrote to a file, with its client unknown (the commit "Try letting no failed allocation of an unknown client reach a file"). The false record was gone. But a worker that notes every job in a journal then ended at its first attack, though the allocation was the attack's own: `a_worker_that_keeps_a_journal_outlives_an_attack`, in `containment/remedies.c`. A record that follows any other commit, or goes to a back end, would also have stayed.
+
+Only running on past that write shows whether the fault recurs. A trial that pretends to write was not built: it would stop at the next commit of any other kind, and if it could not then be undone, it would have lost a write.
+
 **Test.** The expected failure `an_earlier_job_is_not_given_up_for_an_attack`, in `containment/scenes.rs`.
