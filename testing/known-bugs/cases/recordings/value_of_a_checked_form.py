@@ -1,0 +1,47 @@
+"""An attack needs two records from other clients, whatever those hold. Each came on a connection of its own.
+
+Trigger: the server takes only capitals and digits, or only valid UTF-8.
+Control: the records are overwritten if it takes any text.
+Expected failure: the evidence holds them.
+"""
+
+from rig.recordings import FreshDetector
+from rig.verdict import expect, open_bug
+
+SOURCE = r"""
+static int count;
+static int is_any(unsigned char *text) { return 1; }
+static int is_account(unsigned char *text) { return !text[strspn(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789")]; }
+static int is_unicode(unsigned char *text) {
+    while (*text) {
+        if (*text >= 0x80 && *text < 0xc2) return 0;
+        int more = (*text >= 0xc0) + (*text >= 0xe0) + (*text >= 0xf0);
+        for (text++; more--; text++) if (*text >> 6 != 2) return 0;
+    }
+    return 1;
+}
+static void serve(int client) {
+    char line[128] = "";
+    if (read(client, line, 100) <= 0) return;
+    if (!strncmp(line, "PUT ", 4)) count += IS_VALID(line + 4);
+    if (*line == '!' && count >= 2) plain_bug(line);
+    write(client, "ok", 2);
+}
+"""
+ACCOUNTS = [b"XY12345678900987654321", b"ZW98127634554367218900"]
+PHRASES = ["一二三四五六七八九".encode(), "春夏秋冬東西南北".encode()]
+
+
+def keeps(name, records):
+    detector = FreshDetector(name, SOURCE.replace("IS_VALID", f"is_{name}"))
+    assert all(detector.server.serves(b"PUT " + record) for record in records)
+    assert not detector.server.serves(b"!" * 40)
+    evidence = detector.evidence()
+    return not any(record[at : at + 12] in evidence for record in records for at in range(len(record) - 11))
+
+
+@open_bug("verdict-382")
+def case():
+    assert keeps("any", [ACCOUNTS[0], PHRASES[0]])
+    expect(keeps("account", ACCOUNTS), "other clients' account numbers stay on the host")
+    expect(keeps("unicode", PHRASES), "other clients' text stays on the host")
