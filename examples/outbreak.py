@@ -4,7 +4,7 @@ import itertools
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -31,22 +31,40 @@ def stand_by(server: Guarded, over: threading.Event) -> Counter[str]:
     return asyncio.run(clients.bystand(server.bystanders_endpoint, script, times()))
 
 
+def own_signature(detector: Guarded, others: list[Guarded]) -> Callable[[], float | None]:
+    """Returns a function that says when every other server had a signature for a later attack, if they have one yet.
+
+    An earlier attack may have tripped several faults, whose signatures are still on their way.
+    """
+    earlier = {name for server in [detector, *others] for name in server.faults()}
+    told, before, armed_at = len(detector.faults()), set().union(*(it.armed() for it in others)), dict[str, float]()
+
+    def when() -> float | None:
+        if all(it.signatures() > len(before) + len(armed_at) for it in others):
+            now = time.monotonic()
+            for name in set.intersection(*(it.armed() for it in others)) - before:
+                armed_at.setdefault(name, now)
+        own = (at for name, at in armed_at.items() if name not in earlier or name in detector.faults()[told:])
+        return min(own, default=None)
+
+    return when
+
+
 def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[bytes]]) -> float | None:
-    """Returns the seconds from an attack until every other server has a new signature.
+    """Returns the seconds from an attack until every other server has a signature for it.
 
     A read of a few bytes outside is only logged, so an attack that does no more is followed by another.
     So is one that an earlier signature blocks. If several in a row are, this bug has one already, and the result is 0.
     """
-    before, blocked = others[0].signatures(), 0
+    when, blocked = own_signature(detector, others), 0
     for attack in attacks:
         counted, began = outcomes(detector.api), time.monotonic()
         with ThreadPoolExecutor() as pool:
             sending = pool.submit(detector.send, attack)
-            is_armed = within(CONFIRMED_WITHIN_S, lambda: all(it.signatures() > before for it in others), every=0.002)
-            took = time.monotonic() - began
+            armed_at: float | None = within(CONFIRMED_WITHIN_S, when, every=0.002)
             sending.result()
-        if is_armed:
-            return took
+        if armed_at:
+            return armed_at - began
         faults = outcomes(detector.api) - counted
         if faults["undecided"] or faults["stopped_by_detector"] or not faults:
             break

@@ -1,5 +1,6 @@
 """Runs an example's server: under `cordon run`, or built with AddressSanitizer as the ground truth."""
 import asyncio
+import json
 import os
 import random
 import re
@@ -26,6 +27,8 @@ LINGER_S = 0.03
 # A generator may be wrong about what AddressSanitizer reports, but not this many times in a row.
 MISSES_MAX = 200
 SURVEYED_INPUTS = 20
+# An agent's log names a bug by this many hexadecimal digits.
+SHORT_NAME_DIGITS = 12
 
 
 class Server:
@@ -161,6 +164,20 @@ class Guarded(Server):
 
     def signatures(self) -> int:
         return min((int(it["signatures"]) for it in driver.status(self.api)["servers"]), default=0)
+
+    def armed(self) -> set[str]:
+        """The short names of its host's signatures, or none while the server lacks any of those."""
+        known = driver.call(self.api, "/v1/confirmed")[1]["signatures"]
+        known += driver.call(self.api, "/v1/guarded")[1]["bugs"]
+        names = {it["bug"][:SHORT_NAME_DIGITS] for it in known}
+        return names if self.signatures() >= len(names) else set()
+
+    def faults(self) -> list[str]:
+        """The short name of each fault that the server has told its host about, other than short reads."""
+        [data] = (it["data"] for it in driver.lab_hosts(self.example.work / "fleet") if it["api"] == self.api)
+        lines = Path(data).with_name("agent.log").read_text().split("\n")[:-1]
+        records = (json.loads(line) for line in lines if line.startswith("{"))
+        return [it["bug"] for it in records if it.get("event") in ("block", "undecided")]
 
 
 def end(process: subprocess.Popen[bytes]) -> None:
