@@ -55,7 +55,7 @@ fn first_found<T>(
     choices.into_iter().find_map(|it| try_one(it).transpose()).transpose()
 }
 
-impl Search<'_> {
+impl Search<'_, '_> {
     pub(super) fn find(&mut self, clock: Clock, reach: Reach) -> Found {
         // If the thread was serving one client, a busy one that sent the last event is probably a bystander.
         let Draft { suspects, by_owner, .. } = &self.draft;

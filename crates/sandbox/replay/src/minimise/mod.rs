@@ -4,6 +4,7 @@
 //! may be a victim's or a proxy's. So a read stays only if a replay without it has failed to fault, or if it gives
 //! away nothing more: it equals such a read, or has been overwritten. The same then goes for each word and byte.
 
+mod ahead;
 mod draft;
 mod find;
 mod mask;
@@ -17,7 +18,8 @@ use std::time::{Duration, Instant};
 use cordon_native::{Abstention, BugName, Class, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
-use crate::sandbox::{Ending, Progress};
+use crate::sandbox::{Ending, Played, Progress};
+use ahead::Replays;
 use draft::Draft;
 use find::Reach;
 
@@ -45,10 +47,9 @@ enum Trial {
     Failed,
 }
 
-struct Search<'a> {
-    sandbox: &'a Sandbox,
+struct Search<'scope, 'a> {
+    replays: Replays<'scope, 'a>,
     draft: Draft,
-    is_wanted: &'a dyn Fn(&Fault) -> bool,
     deadline: Instant,
     replays_left: usize,
     ending: Ending,
@@ -82,6 +83,17 @@ pub(crate) fn minimise_for(
     clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
+    std::thread::scope(|scope| {
+        search(Replays::new(sandbox, is_wanted, scope), recording, clients, deadline)
+    })
+}
+
+fn search(
+    replays: Replays,
+    recording: &Transcript,
+    clients: Clients,
+    deadline: Instant,
+) -> Option<Transcript> {
     // A replay's client has a made-up address, which the server's access rules may refuse. So it is first a local one.
     // Its certificate has lost its chain, which the server may refuse too.
     let (origin, unverified) = (Event::ORIGIN_NOTE, Event::UNVERIFIED_NOTE);
@@ -93,9 +105,8 @@ pub(crate) fn minimise_for(
         let (answered, overrun_bytes, masked, failures) = Default::default();
         let (draft, replays_left) = (Draft::of_recording(&events), usize::MAX);
         Search {
-            sandbox,
+            replays,
             draft,
-            is_wanted,
             deadline,
             replays_left,
             ending: Ending::Usual,
@@ -125,7 +136,7 @@ pub fn last_client(recording: &Transcript) -> Transcript {
     Transcript { clock: Clock::default(), ..draft.transcript(&kept).0 }
 }
 
-impl Search<'_> {
+impl Search<'_, '_> {
     fn trial(&mut self, kept: &[usize]) -> Result<Trial, GaveUp> {
         let (transcript, positions) = self.draft.transcript(kept);
         self.play(&transcript, &positions)
@@ -137,23 +148,40 @@ impl Search<'_> {
         if kept.is_empty() || self.failures.contains::<[u8; 32]>(&digest) {
             return Ok(false);
         }
-        let reproduces = matches!(self.play(&transcript, &positions)?, Trial::Reproduced(_));
+        let cpu = self.spend_replay()?;
+        let played = self.replays.recall(&transcript, self.ending, cpu);
+        let reproduces = matches!(self.judge(played, &positions)?, Trial::Reproduced(_));
         self.failures.extend((!reproduces).then_some(digest));
         Ok(reproduces)
     }
 
     fn play(&mut self, transcript: &Transcript, positions: &[usize]) -> Result<Trial, GaveUp> {
-        self.replays_left = self.replays_left.checked_sub(1).ok_or(GaveUp)?;
-        let left = self.deadline.checked_duration_since(Instant::now()).ok_or(GaveUp)?;
-        let cpu = left.min(REPLAY_PROCESSOR_MAX);
-        let (verdict, Progress { played, answered }) =
-            self.sandbox.replay_with_progress(transcript, self.ending, cpu);
+        let cpu = self.spend_replay()?;
+        let played = self.replays.play(transcript, self.ending, cpu);
+        self.judge(played, positions)
+    }
+
+    /// The processor time for the next replay.
+    fn allowance(&self) -> Result<Duration, GaveUp> {
+        let left = self.deadline.checked_duration_since(Instant::now());
+        Ok(left.filter(|_| self.replays_left > 0).ok_or(GaveUp)?.min(REPLAY_PROCESSOR_MAX))
+    }
+
+    fn spend_replay(&mut self) -> Result<Duration, GaveUp> {
+        let cpu = self.allowance();
+        self.replays_left = self.replays_left.saturating_sub(1);
+        cpu
+    }
+
+    fn judge(&mut self, played: Played, positions: &[usize]) -> Result<Trial, GaveUp> {
+        let Played { verdict, progress: Progress { played, answered }, cpu, .. } = played;
+        let is_wanted = self.replays.is_wanted;
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {
-            Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
+            Verdict::Faulted(faults) if faults.iter().any(is_wanted) => {
                 self.answered = answered.into_iter().map(|nth| positions[nth]).collect();
                 let overruns = faults.iter().filter(|it| it.name.class == Class::Bounds);
-                let extents = overruns.filter(|it| (self.is_wanted)(it)).map(|it| it.extent);
+                let extents = overruns.filter(|it| is_wanted(it)).map(|it| it.extent);
                 self.overrun_bytes = extents.max().unwrap_or(0);
                 Trial::Reproduced(last.unwrap_or(usize::MAX))
             }

@@ -145,7 +145,35 @@ fn renamings<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<Patch> {
     pieces.into_iter().filter_map(rename).collect()
 }
 
-impl Search<'_> {
+fn is_long_word(run: &[&Patch]) -> bool {
+    matches!(run, [one] if one.bytes.len() >= LONG_WORD_BYTES_MIN)
+}
+
+/// The position and the new contents of each read that these patches change.
+fn patched(draft: &Draft, patches: &[&Patch]) -> Vec<(usize, Bytes)> {
+    let mut reads = BTreeMap::new();
+    for Patch { places, bytes } in patches {
+        for &(at, offset) in places {
+            let original = || draft.input(at).map(|it| it.to_vec()).unwrap_or_default();
+            let read = reads.entry(at).or_insert_with(original);
+            read[offset..offset + bytes.len()].copy_from_slice(bytes);
+        }
+    }
+    reads.into_iter().map(|(at, read)| (at, read.into())).collect()
+}
+
+/// Swaps the contents of the draft's events with those of `reads`.
+fn exchange(draft: &mut Draft, reads: &mut [(usize, Bytes)]) {
+    for (at, other) in reads {
+        if let Event::Data { bytes, .. } | Event::Datagram { bytes, .. } | Event::Random { bytes } =
+            &mut draft.events[*at]
+        {
+            std::mem::swap(bytes, other);
+        }
+    }
+}
+
+impl Search<'_, '_> {
     pub(super) fn overwritten(
         mut self,
         transcript: Transcript,
@@ -284,7 +312,7 @@ impl Search<'_> {
         let (mut row, mut is_cut_short) = (0, false);
         let parts = Vec::from_iter((0..patches.len()).map(|nth| vec![nth]));
         let own_secret = |nth: usize| vec![Bytes::copy_from_slice(&nth.to_le_bytes())];
-        sweep(&parts, &Vec::from_iter((0..patches.len()).map(own_secret)), |run| {
+        sweep(&parts, &Vec::from_iter((0..patches.len()).map(own_secret)), |offer| {
             is_cut_short |= row >= NEEDED_ROW_MAX
                 && matches!(limit, Limit::RowAfter(time) if Instant::now() > time);
             if is_cut_short {
@@ -293,23 +321,26 @@ impl Search<'_> {
             let open_read = |patch: &Patch| {
                 patch.places.iter().map(|it| it.0).rfind(|at| !settled.contains(at))
             };
-            let run = run.iter().map(|nth| &patches[*nth]);
-            let run = Vec::from_iter(run.filter(|it| open_read(it).is_some()));
-            let mut reads = BTreeMap::new();
-            for Patch { places, bytes } in &run {
-                for &(at, offset) in places {
-                    let original =
-                        || self.draft.input(at).map(|it| it.to_vec()).unwrap_or_default();
-                    let read = reads.entry(at).or_insert_with(original);
-                    read[offset..offset + bytes.len()].copy_from_slice(bytes);
-                }
+            let open = |run: &[usize]| {
+                let run = run.iter().map(|nth| &patches[*nth]);
+                Vec::from_iter(run.filter(|it| open_read(it).is_some()))
+            };
+            let run = open(&offer.run());
+            if let (Ok(cpu), false) = (self.allowance(), run.is_empty()) {
+                self.replays.look_ahead(offer, cpu, |taken, run| {
+                    let run = open(run);
+                    let ending = if is_long_word(&run) { Ending::Usual } else { self.ending };
+                    let mut reads = patched(&self.draft, &[open(taken), run].concat());
+                    exchange(&mut self.draft, &mut reads);
+                    let (transcript, _) = self.draft.transcript(kept);
+                    exchange(&mut self.draft, &mut reads);
+                    (transcript, ending)
+                });
             }
-            let reads = reads.into_iter().map(|(at, read)| (at, read.into())).collect();
+            let reads = patched(&self.draft, &run);
             let is_taken = match run[..] {
                 [] => true,
-                [one] if one.bytes.len() >= LONG_WORD_BYTES_MIN => {
-                    self.try_patiently(kept, reads)?
-                }
+                _ if is_long_word(&run) => self.try_patiently(kept, reads)?,
                 _ => self.try_with(kept, reads)?,
             };
             row = if is_taken { 0 } else { row + usize::from(run.len() == 1) };
@@ -348,23 +379,13 @@ impl Search<'_> {
         kept: &[usize],
         mut reads: Vec<(usize, Bytes)>,
     ) -> Result<bool, GaveUp> {
-        let mut exchange = |draft: &mut Draft| {
-            for (at, other) in &mut reads {
-                if let Event::Data { bytes, .. }
-                | Event::Datagram { bytes, .. }
-                | Event::Random { bytes } = &mut draft.events[*at]
-                {
-                    std::mem::swap(bytes, other);
-                }
-            }
-        };
         let before = (self.overrun_bytes, self.answered.clone());
-        exchange(&mut self.draft);
+        exchange(&mut self.draft, &mut reads);
         let reproduces = self.reproduces(kept).map(|it| it && self.overrun_bytes >= before.0);
         if matches!(reproduces, Ok(true)) {
             self.masked.extend(reads.iter().map(|it| it.0));
         } else {
-            exchange(&mut self.draft);
+            exchange(&mut self.draft, &mut reads);
             (self.overrun_bytes, self.answered) = before;
         }
         reproduces

@@ -21,7 +21,12 @@ const OVERWRITING_TIME: Duration = Duration::from_secs(60);
 /// The next report waits for a search among [`Clients::Last`], so that gets only one such share of the time that is left.
 const HASTY_OVERWRITING_SHARES: u32 = 10;
 
-impl Search<'_> {
+fn without(kept: &[usize], events: &[usize]) -> Kept {
+    let gone = BTreeSet::from_iter(events);
+    kept.iter().copied().filter(|it| !gone.contains(it)).collect()
+}
+
+impl Search<'_, '_> {
     pub(super) fn thin(mut self, mut kept: Kept, clients: Clients) -> Result<Transcript, GaveUp> {
         self.drop_parts(&mut kept, Self::clients)?;
         let clock = std::mem::take(&mut self.draft.clock);
@@ -89,7 +94,14 @@ impl Search<'_> {
         divide: impl Fn(&Self, &[usize]) -> Vec<Kept>,
     ) -> Result<(), GaveUp> {
         let parts = divide(self, kept);
-        sweep(&parts, &self.secrets(&parts), |run| self.try_without(kept, run))
+        sweep(&parts, &self.secrets(&parts), |offer| {
+            if let Ok(cpu) = self.allowance() {
+                self.replays.look_ahead(offer, cpu, |taken, run| {
+                    (self.draft.transcript(&without(kept, &[taken, run].concat())).0, self.ending)
+                });
+            }
+            self.try_without(kept, &offer.run())
+        })
     }
 
     fn secrets(&self, parts: &[Kept]) -> Vec<Vec<Bytes>> {
@@ -103,8 +115,7 @@ impl Search<'_> {
 
     /// Takes some events out of `kept` if the fault comes without them.
     fn try_without(&mut self, kept: &mut Kept, events: &[usize]) -> Result<bool, GaveUp> {
-        let gone = BTreeSet::from_iter(events);
-        let rest = Vec::from_iter(kept.iter().copied().filter(|it| !gone.contains(it)));
+        let rest = without(kept, events);
         let reproduces = self.reproduces(&rest)?;
         if reproduces {
             *kept = rest;
@@ -197,8 +208,8 @@ impl Search<'_> {
         let others = BTreeMap::from_iter(positions.iter().copied().zip(stand_ins(&reads)));
         // The last read is the attack's. Headers come first, so padding is likelier at the end.
         let parts = Vec::from_iter(positions.iter().rev().skip(1).map(|at| vec![*at]));
-        sweep(&parts, &self.secrets(&parts), |run| {
-            self.try_with(kept, run.iter().map(|at| (*at, others[at].clone())).collect())
+        sweep(&parts, &self.secrets(&parts), |offer| {
+            self.try_with(kept, offer.run().iter().map(|at| (*at, others[at].clone())).collect())
         })
     }
 

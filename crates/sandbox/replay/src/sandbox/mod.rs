@@ -26,6 +26,7 @@ mod routing;
 mod snapshot;
 mod start_up;
 mod tasks;
+mod trials;
 mod watch;
 mod wire;
 
@@ -50,6 +51,7 @@ pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot};
+pub(crate) use trials::{Played, Slot, TrialKey, Trials};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
 pub use wire::Unknown;
@@ -76,6 +78,7 @@ struct Shared {
     jail: Jail,
     lifts: OnceLock<Lifts>,
     entrances: OnceLock<Vec<Entrance>>,
+    trials: Trials,
     state: Mutex<State>,
     changed: Condvar,
     /// Held while a snapshot starts, so that `state` is never held for long.
@@ -120,7 +123,7 @@ impl Sandbox {
             last_used: Instant::now(),
         };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
-        let (jail, lifts, entrances) = Default::default();
+        let (jail, lifts, entrances, trials) = Default::default();
         Self(Arc::new(Shared {
             bundle,
             cache,
@@ -128,6 +131,7 @@ impl Sandbox {
             jail,
             lifts,
             entrances,
+            trials,
             state,
             changed,
             starting,
@@ -245,6 +249,10 @@ impl Sandbox {
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
         (judge(&self.0.bundle, &outcome).verdict, Progress { played, ..outcome.progress })
+    }
+
+    pub(crate) fn trials(&self) -> &Trials {
+        &self.0.trials
     }
 
     /// Every fault that the transcript trips, however its replay ends.

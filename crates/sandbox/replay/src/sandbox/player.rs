@@ -34,7 +34,7 @@ pub struct Outlook {
 }
 
 /// How far a replay got.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Progress {
     /// How many events the server was given, which tells the one that stopped it.
     pub played: usize,
@@ -43,7 +43,7 @@ pub struct Progress {
 }
 
 /// What follows a transcript's last event.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Ending {
     Usual,
     /// Nothing does, unless a thread is asleep in the middle of its work. That is several times as quick, but the absence

@@ -1,5 +1,7 @@
 //! A minimised transcript holds what its fault needs, and nothing of anyone else's.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Clock, Event, Transcript};
@@ -324,6 +326,31 @@ fn requests_that_fill_a_table_still_fill_it_when_they_are_overwritten() {
         let found = minimised_alone(&server, "boom", &attack);
         assert!(server.plays(&found) && !has_secret(&found));
     }
+}
+
+/// One attack may trip several faults, and a search that runs out of time is begun again.
+#[test]
+fn a_second_search_does_not_repeat_the_trials_of_the_first() {
+    let (server, faults) = (Running::shaped("epoll"), Arc::new(AtomicUsize::new(0)));
+    let counter = faults.clone();
+    server.sandbox.follow_lifts(move |_| counter.fetch_add(1, Relaxed) == usize::MAX);
+    let lines = String::from_iter((0..20).map(|nth| format!("quiet\nsecret{nth}\n")));
+    let attack = [open(1), data(1, &format!("arm\n{lines}heard 20"))];
+    let [first, second] =
+        [(); 2].map(|()| (minimised_alone(&server, "boom", &attack), faults.swap(0, Relaxed)));
+    assert!(first.0 == second.0 && !has_secret(&first.0));
+    assert!(2 * second.1 < first.1, "{} replays had the fault, and then {}", first.1, second.1);
+}
+
+#[test]
+fn a_trial_is_repeated_if_a_fault_that_has_since_been_lifted_ended_it() {
+    let (server, is_lifted) = (Running::shaped("epoll"), Arc::new(AtomicBool::new(false)));
+    let (other, lifts) = (server.name_of("other"), is_lifted.clone());
+    server.sandbox.follow_lifts(move |name| name == other && lifts.load(Relaxed));
+    let attack = [open(1), data(1, "secret\narm\nother\nfire")];
+    assert_eq!(minimised_alone(&server, "other", &attack), [open(1), data(1, "other\n")]);
+    is_lifted.store(true, Relaxed);
+    assert_eq!(minimised_alone(&server, "boom", &attack), [open(1), data(1, "arm\nfire")]);
 }
 
 mod known_bugs {
