@@ -66,6 +66,7 @@ static long answer_open(const struct call *call) {
     if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, IN_EXISTENCE, &(struct stat){0});
     const bool wants_folder = flags & O_DIRECTORY || ends_in_slash(rest[-1]);
     if (flags & O_CREAT && ends_in_slash(rest[-1])) return -EISDIR;
+    if (flags & O_CREAT && flags & O_EXCL) imagine_taken(path, false);
     const char *used = flags & O_CREAT ? path : imagine(path, wants_folder ? IN_FOLDER : IN_FILE);
     const long opened = open_path(used, flags | (wants_folder ? O_DIRECTORY : 0), mode);
     /* A start-up that is given a guess finds every file that it asks for. */
@@ -147,7 +148,7 @@ static long answer_readlink(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
     struct stat status;
-    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, IN_EXISTENCE, &status);
+    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, IN_STATUS, &status);
     if (found == 0 && link_at(path)) return RAW(pread64, link_at(path)->descriptor, rest[0], rest[1], 0);
     if (found < 0 || strcmp(path, "/proc/self/exe") != 0) return found ?: -EINVAL;
     return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
@@ -158,7 +159,10 @@ static long answer_symlink(const struct call *call) {
     const char *target = (char *)call->args[0];
     const bool newer = call->number == SYS_symlinkat;
     if (!target || !*target) return target ? -ENOENT : -EFAULT;
-    return resolve_name(newer ? call->args[1] : AT_FDCWD, (char *)call->args[1 + newer], false, path) ?: make_link(path, target);
+    const long resolved = resolve_name(newer ? call->args[1] : AT_FDCWD, (char *)call->args[1 + newer], false, path);
+    if (resolved < 0) return resolved;
+    imagine_taken(path, false);
+    return make_link(path, target);
 }
 
 static long answer_getcwd(const struct call *call) {
@@ -180,7 +184,10 @@ static long answer_chdir(const struct call *call) {
 static long answer_mkdir(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
-    return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path, rest[0] & ALLPERMS & ~creation_mask);
+    const long resolved = first_path(call, call->number == SYS_mkdirat, path, &rest);
+    if (resolved < 0) return resolved;
+    imagine_taken(path, true);
+    return make_folder(path, rest[0] & ALLPERMS & ~creation_mask);
 }
 
 /* A real machine may have the file that a request changes. No start-up needs the old files that it clears away. */
@@ -214,8 +221,10 @@ static long answer_rename(const struct call *call) {
     const long resolved = first_path(call, newer, from, &rest) ?: resolve_name(newer ? rest[0] : AT_FDCWD, (char *)rest[newer], false, to);
     const unsigned flags = call->number == SYS_renameat2 ? call->args[4] : 0;
     if (flags & ~RENAME_NOREPLACE) return -ENOSYS;
+    const bool links = call->number == SYS_link || call->number == SYS_linkat;
+    if (resolved == 0 && (flags || links)) imagine_taken(to, false);
     if (resolved == 0 && flags && stat_path(to, &(struct stat){0}) == 0) return -EEXIST;
-    return resolved ?: look_up_to_keep(from) ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
+    return resolved ?: look_up_to_keep(from) ?: rename_path(from, to, links);
 }
 
 static long answer_truncate(const struct call *call) {

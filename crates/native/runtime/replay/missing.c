@@ -56,6 +56,11 @@ static bool ends_row(const char *path) {
     return __atomic_add_fetch(&files, 1, __ATOMIC_RELAXED) % ROW_FILES_MAX == 0;
 }
 
+static void make_stand_in(const char *path, bool is_folder) {
+    if (!change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
+    change_of(path)->is_imagined = true;
+}
+
 /* Each path gets a file of its own while there is room. All further ones share one. */
 const char *imagine(const char *path, enum interest interest) {
     if (strcmp(path, "/proc/meminfo") == 0) return finds("memory") ? "/.cordon/meminfo" : path;
@@ -66,9 +71,19 @@ const char *imagine(const char *path, enum interest interest) {
     note_missing(path, interest);
     const bool is_folder = interest == IN_FOLDER || (interest == IN_REMOVING_FOLDER && can_spare_file());
     if (!is_folder && !can_spare_file()) path = "/.cordon/stand-in";
-    if (!change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
-    change_of(path)->is_imagined = true;
+    make_stand_in(path, is_folder);
     return path;
+}
+
+/* A program that tries name after name finds a free one after these. */
+enum { TAKEN_NAMES_MAX = 32 };
+
+void imagine_taken(const char *path, bool is_folder) {
+    static unsigned taken;
+    if (serves_requests || !world->dozing || change_of(path) || stat_path(path, &(struct stat){0}) != -ENOENT) return;
+    note_missing(path, IN_NEW_NAME);
+    if (!is_imagined(path, "+") || !can_spare_file() || __atomic_add_fetch(&taken, 1, __ATOMIC_RELAXED) > TAKEN_NAMES_MAX) return;
+    make_stand_in(path, is_folder);
 }
 
 static bool is_in_program(void *code) {

@@ -317,8 +317,8 @@ int descriptor_of(uint64_t opening);
 
 /* ---- missing.c */
 
-/* What the program wants to know. MESSAGE_MISSING has the numbers of the first three. */
-enum interest { IN_EXISTENCE, IN_FILE, IN_STATUS, IN_FOLDER, IN_REMOVING_FOLDER };
+/* What the program wants to know. MESSAGE_MISSING has the numbers of the first four. */
+enum interest { IN_EXISTENCE, IN_FILE, IN_STATUS, IN_NEW_NAME, IN_FOLDER, IN_REMOVING_FOLDER };
 void note_missing(const char *name, enum interest interest);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
@@ -326,6 +326,8 @@ long note_if_missing(const char *path, long result);
 bool finds(const char *thing);
 /* Returns the path to use for this one. If the supervisor has asked for that, an empty file or folder is there. */
 const char *imagine(const char *path, enum interest interest);
+/* The same, before a call that fails unless this name is free. */
+void imagine_taken(const char *path, bool is_folder);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
 

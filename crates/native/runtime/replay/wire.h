@@ -39,7 +39,8 @@ enum message_kind {
     MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
     MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`. */
     MESSAGE_MISSING = 21,       /* The program found nothing at the path, or for the `$` and variable, that follows
-                                 * the message. `number` is 1 if it tried to open it, and 2 if it asked for its status. */
+                                 * the message. `number` is 1 if it tried to open it, 2 if it asked for its status,
+                                 * and 3 if it needs the name to be free. */
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
@@ -107,8 +108,9 @@ struct world {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
         /* For a server with no names: rules for what it is to find although it is missing, as strings, up to an empty
          * one. It finds a path, or a `$` and a variable, that is a rule. With `!` before it, that is a wild pointer.
-         * `*` grants all that it opens, `?` all that it asks about, and `$` every variable. But an earlier `-` keeps a
-         * name and all under it missing, and an earlier `~` does so for each name that has the letters after it. */
+         * `*` grants all that it opens, `?` all that it asks about, `+` the first names that it needs to be free, and
+         * `$` every variable. But an earlier `-` keeps a name and all under it missing, and an earlier `~` does so for
+         * each name that has the letters after it. */
         char imagined[NAMES_MAX];
         uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
     };

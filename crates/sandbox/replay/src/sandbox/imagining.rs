@@ -25,6 +25,7 @@ const MIXED_MAX: usize = 5;
 /// The rules of `imagined` in the library's `wire.h` that give a server all that it opens, or asks about.
 const ALL_OPENED: &str = "*";
 const ALL_ASKED: &str = "?";
+const ALL_TAKEN: &str = "+";
 const ALL_VARIABLES: &str = "$";
 /// No kernel's files are empty, so stand-ins for them would cause crashes of their own.
 const NONE_OF_KERNEL: [&str; 2] = ["-/proc", "-/sys"];
@@ -112,9 +113,50 @@ impl Inquiry<'_> {
         let (found, lacks) = (self.names(&outcome), &outcome.heard.lacks);
         if outcome.stop.is_none() && !outcome.needs_missing_file {
             outcome.needs_missing_file = self.differs_on_a_mixture(lacks, &found)?
-                || self.differs_after_a_vast_start(lacks, &found)?;
+                || self.differs_after_a_vast_start(lacks, &found)?
+                || self.differs_if_names_are_taken(&outcome, &found)?;
         }
         Ok(outcome)
+    }
+
+    /// Tries the names that the input needs to be free, in the sandbox and where all that it asks about is there.
+    fn differs_if_names_are_taken(&self, first: &Outcome, found: &[BugName]) -> io::Result<bool> {
+        if self.differs_if_taken(&first.heard.new_names, &[], found)? {
+            return Ok(true);
+        }
+        if at_least(&first.heard.lacks, Lack::Asked).is_empty() {
+            return Ok(false);
+        }
+        let rules = [&NONE_OF_KERNEL[..], &[ALL_ASKED]].concat();
+        let again = self.play_on_full_machine(self.transcript, &[], &rules)?;
+        self.differs_if_taken(&again.heard.new_names, &rules, found)
+    }
+
+    /// Whether the input has another fault, or opens another file, with one of these names taken or with all. A
+    /// server may rightly wait for a name or give up, so an unfinished replay casts no doubt.
+    fn differs_if_taken(
+        &self,
+        names: &[String],
+        rules: &[&str],
+        found: &[BugName],
+    ) -> io::Result<bool> {
+        for taken in borrowed(names).into_iter().chain(names.first().map(|_| ALL_TAKEN)) {
+            let play = |it: &Transcript| self.play_on_full_machine(it, &[taken], rules);
+            let again = play(self.transcript)?;
+            let mut faults = self.names(&again);
+            faults.retain(|it| !found.contains(it));
+            let opened = of_kind(&again.heard.lacks, Lack::Opened);
+            if faults.is_empty() && opened.is_empty() {
+                continue;
+            }
+            let idle = play(&self.no_client())?;
+            if faults.iter().any(|it| !self.has(&idle, *it))
+                || opened.iter().any(|it| !idle.heard.lacks.contains_key(*it))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// No stand-in can answer for a back end, so a request that dials one on any of those machines may go further.

@@ -58,7 +58,7 @@ impl KnownFolders {
         known
     }
 
-    fn hold(&self, path: &str) -> bool {
+    pub fn hold(&self, path: &str) -> bool {
         self.0.iter().any(|folder| Path::new(path).starts_with(folder))
     }
 

@@ -16,7 +16,8 @@ use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{
-    Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_UNKNOWN, Kind, Message, Word, World,
+    Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_UNKNOWN, Kind, Message,
+    NEEDS_FREE_NAME, Word, World,
 };
 use crate::Harness;
 
@@ -25,6 +26,7 @@ pub const FAULTS_MAX: usize = 4096;
 const LISTENERS_MAX: usize = 256;
 const LOOSE_ENDS_MAX: usize = 256;
 const UNKNOWN_PATHS_MAX: usize = 256;
+const NEW_NAMES_MAX: usize = 8;
 const OUTPUT_BYTES_MAX: usize = 2048;
 /// The supervisor checks the budget this often, and sleeps no longer.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
@@ -122,6 +124,8 @@ pub struct Heard {
     pub unknown_paths: BTreeSet<String>,
     /// The same for a server, whose replay goes on.
     pub lacks: Lacks,
+    /// The first names that an input needed to be free, although a real machine may have them.
+    pub new_names: Vec<String>,
     pub exit_status: Option<i32>,
     /// The end of what start-up printed.
     pub output: Vec<u8>,
@@ -465,6 +469,12 @@ impl Watch {
             (Kind::Ready, listener) if trusted => {
                 self.tasks = Tasks::new(number as i32, true);
                 self.consent = listener.map(Consent::new);
+            }
+            (Kind::Missing, _) if number == NEEDS_FREE_NAME => {
+                let names = &mut self.heard.new_names;
+                if names.len() < NEW_NAMES_MAX && !self.known_folders.hold(&text) {
+                    names.push(text);
+                }
             }
             (Kind::Missing, _) if self.harness.is_none() => {
                 if let Some(lack) = self.known_folders.weigh(&text, trusted, number) {

@@ -72,6 +72,9 @@ pub struct Answer {
     pub ran_plainly: bool,
 }
 
+/// A `number` of [`Kind::Missing`].
+pub const NEEDS_FREE_NAME: u32 = 3;
+
 /// Bits of the `id` of [`Kind::Frozen`].
 pub const HAS_UNKNOWN: u8 = 1;
 pub const FOLLOWS_UNKNOWNS: u8 = 2;
