@@ -1,13 +1,15 @@
 # Some results of sockets and files still differ in the sandbox
 
-Ids: verdict-383. Open.
+Ids: verdict-383. Fixed. Ids: verdict-371. Open.
 
 **Found by** an independent test of protected servers.
 
-**How it shows.** A server used a null pointer only on a result that Linux does not give, and its harmless requests were taken for exploits. In the sandbox, `recv` with `MSG_TRUNC` stores the bytes, `MSG_ERRQUEUE` reads ordinary input, every socket that is bound to port 0 gets one port, and a packed file gets a new inode when it is opened for writing. Release 0.2.0 does the same.
+**How it showed.** A server used a null pointer only on a result that Linux does not give, and its harmless requests were taken for exploits. In the sandbox, `recv` with `MSG_TRUNC` stored the bytes, `MSG_ERRQUEUE` read ordinary input, every socket that was bound to port 0 got one port, and a packed file got a new inode when it was opened for writing. Release 0.2.0 does the same. A file that start-up wrote also had a new inode in each replay.
 
-Of 80 such comparisons, these also had a fault in the replay alone, and are not in the test: `getsockname` of a bound address or path, the file of a bound Unix socket, a second `bind` of one port, a connection or a datagram to the server's own socket, a datagram of 70,000 bytes, `SO_RCVLOWAT`, invalid values of TCP's options, `shm_nattch` after a fork, a thread's processor time across a sleep, `readlink` of `/proc/self/fd`, and `pthread_getattr_np` of the first thread.
+**Cause.** `replay/sockets.c` passed a read's flags to a Unix socket, and had one number for every port that the kernel would choose. A file is copied when it is first opened for writing, and again for each replay.
 
-**Cause.** `replay/sockets.c` passes a read's flags to a Unix socket, and keeps no address but a port. A packed file is copied when it is first opened for writing.
+**Fix.** Those two flags have their meaning for TCP and UDP, in `recvmsg` too. Each socket has a port of its own. A written file keeps its first device and inode for as long as it has a name. A stored build needs `cordon upgrade`.
 
-**Test.** `testing/known-bugs/run verdict-383` is an expected failure.
+**What remains, verdict-371.** Of 80 such comparisons, these also had a fault in the replay alone: `getsockname` of a bound address or path, the file of a bound Unix socket, a second `bind` of one port, a connection or a datagram to the server's own socket, a datagram of 70,000 bytes, `SO_RCVLOWAT`, invalid values of TCP's options, `shm_nattch` after a fork, a thread's processor time across a sleep, `readlink` of `/proc/self/fd`, and `pthread_getattr_np` of the first thread. No fix has been tried for them.
+
+**Test.** The case `sockets_and_files_that_differ.py`. The expected failure is `rarer_results_that_differ.py`.

@@ -42,6 +42,15 @@ static void release(int descriptor) {
     if (!is_shared()) RAW(close, descriptor);
 }
 
+static struct identity identity_of(int descriptor) {
+    const struct change *change;
+    for (unsigned at = 0; (change = change_at(at)); at++)
+        if (change->kind == WRITTEN && change->descriptor == descriptor) return change->identity;
+    struct stat status = {0};
+    RAW(fstat, descriptor, &status);
+    return (struct identity){status.st_dev, status.st_ino};
+}
+
 long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode) {
     note_if_watched(path);
     struct change *change = change_of(path);
@@ -52,6 +61,7 @@ long record_change(const char *path, enum change_kind kind, int descriptor, mode
     }
     const int replaced = change->kind == WRITTEN ? change->descriptor : -1;
     change->date.is_set &= replaced == descriptor;
+    if (kind == WRITTEN) change->identity = identity_of(descriptor);
     change->descriptor = descriptor;
     change->mode = S_ISLNK(mode) ? mode : mode & ALLPERMS;
     table->has_links |= S_ISLNK(mode);

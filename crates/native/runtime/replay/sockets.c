@@ -4,6 +4,7 @@
 
 #include <linux/netlink.h>
 #include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -95,6 +96,11 @@ static uint16_t port_of(const struct virtual_socket *socket, long address) {
     return socket->family == AF_UNIX ? 0 : ntohs(((const struct sockaddr_in *)address)->sin_port);
 }
 
+static bool is_of_internet(const struct virtual_socket *socket) { return socket->family == AF_INET || socket->family == AF_INET6; }
+
+/* The port that the kernel would choose. No two sockets have the same. */
+static uint16_t free_port(const struct virtual_socket *socket) { return FIRST_CLIENT_PORT - 1 - (socket - sockets); }
+
 static long answer_socket(const struct call *call) {
     const int family = (int)call->args[0];
     const int flags = (int)call->args[1] & (SOCK_NONBLOCK | SOCK_CLOEXEC);
@@ -141,7 +147,7 @@ static long answer_bind(const struct call *call) {
     /* The supervisor treats listeners that share an address, as with SO_REUSEPORT, as one. */
     for (socklen_t at = 0; socket->port && at < (socklen_t)call->args[2]; at++)
         socket->address_hash = (socket->address_hash ^ ((const uint8_t *)call->args[1])[at]) * 16777619U;
-    if (!socket->port) socket->port = FIRST_CLIENT_PORT - 1;
+    if (!socket->port) socket->port = free_port(socket);
     return socket->datagrams && socket->family != AF_UNIX ? take_clients(socket) : 0;
 }
 
@@ -198,7 +204,7 @@ static long answer_name(const struct call *call) {
     if (!socket) return no_socket(call);
     const bool peer = call->number == SYS_getpeername;
     if (peer && !socket->peer_port && !socket->twin) return -ENOTCONN;
-    return write_address(socket, peer ? socket->peer_port : socket->port ?: socket->peer_port ? FIRST_CLIENT_PORT - 1 : 0, call->args[1], call->args[2]);
+    return write_address(socket, peer ? socket->peer_port : socket->port ?: socket->peer_port ? free_port(socket) : 0, call->args[1], call->args[2]);
 }
 
 static long answer_getsockopt(const struct call *call) {
@@ -228,14 +234,35 @@ static void write_sender(struct virtual_socket *socket, long address, long size)
     if (!socket->datagrams) return;
     if (socket->noted_peer != world->peer) socket->notes = (struct bytes){0};
     socket->noted_peer = world->peer;
-    if (socket->family == AF_INET || socket->family == AF_INET6) take_notes(socket);
+    if (is_of_internet(socket)) take_notes(socket);
     struct virtual_socket sender = *socket;
     sender.peer_port = FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS;
     write_address(&sender, sender.peer_port, address, size);
 }
 
+/* A Unix socket ignores these flags. TCP and UDP then read their queue of errors, or for TCP drop the input. */
+static bool has_own_meaning(long descriptor, long flags) {
+    const struct virtual_socket *socket = flags & (MSG_ERRQUEUE | MSG_TRUNC) ? socket_of(descriptor) : NULL;
+    return socket && is_of_internet(socket) && (flags & MSG_ERRQUEUE || !socket->datagrams);
+}
+
+static long receive_nothing(long descriptor, size_t size, long flags) {
+    enum { DROPPED_BYTES_MAX = 1 << 26 };
+    if (flags & MSG_ERRQUEUE) return -EAGAIN;
+    if (size > DROPPED_BYTES_MAX) size = DROPPED_BYTES_MAX;
+    const long spare = must(RAW(mmap, NULL, size + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), "drop input");
+    const long result = await_input(descriptor, flags) ?: fail_if_reset(descriptor, RAW(recvfrom, descriptor, spare, size, flags, 0, 0));
+    RAW(munmap, spare, size + 1);
+    return result;
+}
+
 static long answer_recvfrom(const struct call *call) {
     const long *args = call->args;
+    if (has_own_meaning(args[0], args[3])) {
+        const long dropped = receive_nothing(args[0], args[2], args[3]);
+        if (dropped >= 0 && args[4]) *(socklen_t *)args[5] = 0;
+        return dropped;
+    }
     note_wait_for(args[0]);
     const socklen_t room = args[4] ? *(socklen_t *)args[5] : 0;
     const long result = await_input(args[0], args[3]) ?: fail_if_reset(args[0], pass_on(call));
@@ -249,6 +276,13 @@ static long answer_recvfrom(const struct call *call) {
 }
 
 static long receive_message(long descriptor, struct msghdr *message, long flags) {
+    if (has_own_meaning(descriptor, flags)) {
+        size_t size = 0;
+        for (size_t at = 0; at < message->msg_iovlen; at++) size += message->msg_iov[at].iov_len;
+        const long dropped = receive_nothing(descriptor, size, flags);
+        if (dropped >= 0) message->msg_namelen = message->msg_controllen = message->msg_flags = 0;
+        return dropped;
+    }
     note_wait_for(descriptor);
     const socklen_t room = message->msg_namelen;
     const size_t control_room = message->msg_controllen;
