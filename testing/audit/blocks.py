@@ -30,8 +30,8 @@ class Roster:
         self.f = (self.seats - 1) // 3
 
     def replicas(self, signature):
-        build, a, b = Reader(signature).number(), *(int.from_bytes(signature[-16:][at : at + 8], "little") for at in (0, 8))
-        return {mix(mix((k << 32 | build) ^ a) ^ b) % 2**32 % len(self.hosts) for k in range(6)}
+        build = Reader(signature).number()
+        return {rank_by_bug(signature, k << 32 | build) % 2**32 % len(self.hosts) for k in range(6)}
 
     def read_genesis(self, r):
         self.operators = r.listed(lambda: read_operator(r))
@@ -41,6 +41,11 @@ class Roster:
         self.datacenters = r.listed(r.text)
         self.services = r.listed(lambda: read_module(r))
         r.listed(r.sized), r.listed(r.sized)
+
+
+def rank_by_bug(signature, x):
+    a, b = (int.from_bytes(signature[-16:][at : at + 8], "little") for at in (0, 8))
+    return mix(mix(x ^ a) ^ b)
 
 
 def read_seals(r):

@@ -5,7 +5,7 @@ from copy import copy
 
 import vrf
 import quorums
-from blocks import COMMAND, COMMANDS, COVERED, CUMULATIVE, KINDS, ORDINARY, SIGNATURE, Block
+from blocks import COMMAND, COMMANDS, COVERED, CUMULATIVE, KINDS, ORDINARY, SIGNATURE, Block, rank_by_bug
 from codec import H, Invalid, cumulative_precommit, listed, number, sealed_by, vote
 from registry import Registry
 from seats import Seats
@@ -37,6 +37,13 @@ class Chain:
     def holders(self, entry, epoch):
         """Who must have a signature's candidate while the committee of `epoch` sits."""
         return {*self.committees[epoch], *self.committees[entry.epoch], *self.roster.replicas(entry.raw[1:])}
+
+    def replicas(self, entry):
+        """The drawn replicas of a signature and its spare ones, if no founder has left."""
+        drawn, hosts = self.roster.replicas(entry.raw[1:]), self.registry.hosts.keys()
+        outside = hosts - self.committees[entry.epoch].keys() if len(hosts) <= 16 * self.roster.seats else set()
+        spares = sorted(outside - drawn, key=lambda host: rank_by_bug(entry.raw[1:], host))
+        return drawn.union(spares[: max(0, 2 - len(outside & drawn))])
 
     def hashes(self, *blocks):
         head = self.entries[-1].hash if self.entries else self.roster.fleet

@@ -111,8 +111,9 @@ class EvidenceReader:
         plan = self.fleet.plan
         for host, log in logs.items():
             if host % len(plan.liars) == liar - plan.size:
-                signatures = [entry.raw[1:] for index, entry in enumerate(self.chain.entries, 1) if index in log.held]
-                own = [s for s in signatures if liar in plan.roster.replicas(s)]
+                entries = [entry for index, entry in enumerate(self.chain.entries, 1) if index in log.held]
+                signatures = [entry.raw[1:] for entry in entries]
+                own = [entry.raw[1:] for entry in entries if liar in self.chain.replicas(entry)]
                 others = [s for s in signatures if s not in own]
                 link = Link(liar, plan.secret("identity", liar), plan.roster.hosts[host].link, plan.behind_relay(host))
                 for signature in others[:1] + others[-1:] + own[-1:]:

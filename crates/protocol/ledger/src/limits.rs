@@ -46,6 +46,11 @@ pub const DRAWS_PER_TERM_MAX: u32 = 2;
 /// How many hosts keep a signature's evidence in addition to the members. Each is chosen by four
 /// bytes of one 32-byte hash, so there can be at most eight.
 pub(crate) const EVIDENCE_REPLICAS: usize = 6;
+/// So many of them are outside the committee that ordered the signature, so that one may fail with all its members.
+pub(crate) const OUTSIDE_REPLICAS_MIN: usize = 2;
+/// In a larger fleet, all six draws hit that committee for under one signature in 16 million. Its hosts are spared
+/// the work of finding out.
+pub(crate) const HOSTS_PER_SEAT_WITH_SPARES_MAX: usize = 16;
 
 /// The most operators that a fleet can ever have, including removed ones, because an operator's
 /// number is one byte.

@@ -264,7 +264,7 @@ pub const DRILL_SPREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Monitoring
 
-/// `cordon status --wait` stops waiting for a member that has copied no evidence for this long.
+/// `cordon status --wait` stops waiting for a host that has copied no evidence for this long.
 pub const COPYING_STALLED_AFTER: Duration = Duration::from_secs(30);
 
 /// How long `cordon status --wait` waits. Its help promises a minute.

@@ -115,7 +115,7 @@ impl Testimony {
             entry.map_or(&[][..], |it| chain.certifiers(it)).to_vec(),
             chain.committee().hosts().collect(),
             chain.outgoing().hosts().collect(),
-            chain.evidence_replicas(self.signature).to_vec(),
+            chain.evidence_replicas(self.signature),
         ]
     }
 

@@ -57,6 +57,8 @@ pub(crate) struct EvidenceCopier {
     gives_way_until: Time,
     /// Copying does not give way to another catch-up before this time.
     gives_way_from: Time,
+    /// How often the fleet had changed by the last block that this host installed.
+    fleet_changes: u64,
 }
 
 struct Answer {
@@ -96,6 +98,7 @@ impl EvidenceCopier {
             asked_at: cx.now,
             gives_way_until: Time::ZERO,
             gives_way_from: Time::ZERO,
+            fleet_changes: cx.chain.fleet().changes(),
         };
         copier.want_own(cx);
         copier
@@ -164,12 +167,14 @@ impl EvidenceCopier {
         // An archivist takes over from evidence replicas that have left.
         let may_have_left = installed.successor.is_some()
             || installed.block.batch.command().and_then(Command::leaver).is_some();
-        if may_have_left && cx.chain.fleet().changes() > 0 && cx.chain.archivists().contains(&cx.me)
-        {
-            // Its share may also have passed to another, and then no host would answer it.
-            if !cx.chain.committee().has(cx.me) {
-                self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
-            }
+        let changes = cx.chain.fleet().changes();
+        let may_take_over = may_have_left && changes > 0 && cx.chain.archivists().contains(&cx.me);
+        let has_changed = std::mem::replace(&mut self.fleet_changes, changes) != changes;
+        // This host's share may also have passed to another, and then no host would answer it.
+        if (may_take_over || has_changed) && !cx.chain.committee().has(cx.me) {
+            self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
+        }
+        if may_take_over || (has_changed && cx.chain.has_spare_replicas()) {
             self.want_own(cx);
         }
         let all = installed.block.batch.signatures();

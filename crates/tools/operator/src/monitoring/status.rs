@@ -68,7 +68,10 @@ pub struct Status {
     pub unordered: Vec<Unordered>,
     /// The entries of some signatures in force whose evidence no host that answers surely has.
     pub lost_evidence: Vec<LogIndex>,
-    /// Those of them that belong to the retired engine, and so cannot get new evidence.
+    /// How much evidence each host that answers should keep, and has yet to copy.
+    #[serde(skip)]
+    pub evidence_missing: BTreeMap<HostId, u64>,
+    /// Those of `lost_evidence` that belong to the retired engine, and so cannot get new evidence.
     #[serde(skip)]
     pub lost_retired: Vec<LogIndex>,
     pub epoch: Epoch,
@@ -99,8 +102,6 @@ pub struct MemberRow {
     pub state: &'static str,
     /// The member has yet to copy some evidence or old blocks, even if it is current and voting.
     pub copying: bool,
-    #[serde(skip)]
-    pub evidence_missing: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -213,6 +214,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         archive,
         lost_retired: lost_evidence.iter().filter(|it| *it.1).map(|it| *it.0).collect(),
         lost_evidence: lost_evidence.into_keys().collect(),
+        evidence_missing: answers.iter().map(|(host, it)| (host, it.candidates_missing)).collect(),
         gaps: [
             all_gaps(session, &services, &strays, counts),
             unreproduced,
@@ -236,7 +238,7 @@ fn survey_fleet(session: &mut Session) -> Status {
     let reporting = builds.map(|it| &it.hosts).chain(status.versions.values());
     status.names = HostNames::of(
         session.history(),
-        [behind, overridden, committee, awaited, stray_servers]
+        [behind, overridden, committee, awaited, stray_servers, &status.copying_without_seat()]
             .into_iter()
             .chain(reporting)
             .flatten(),
@@ -246,7 +248,7 @@ fn survey_fleet(session: &mut Session) -> Status {
 }
 
 /// Waits until every host is current, no member is recovering from a loss of data, no change is under
-/// way, the committee has copied the evidence, and the log has `entries` entries. Returns the last status, and whether that happened in time.
+/// way, every host has copied its evidence, and the log has `entries` entries. Returns the last status, and whether that happened in time.
 pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status, bool) {
     let deadline = Instant::now() + limits::STATUS_WAIT_TIMEOUT;
     let mut copying = Copying::default();
@@ -257,8 +259,10 @@ pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status
             && status.behind.is_empty()
             && status.awaited.is_empty()
             && !status.crowded.as_ref().is_some_and(|it| it.mends_itself);
-        let whole = copying.is_over(&status) && !status.has_recovering_member();
-        let settled = steady && whole && status.unordered.is_empty() && status.height >= entries;
+        let has_entries = status.unordered.is_empty() && status.height >= entries;
+        // A host cannot know what evidence it lacks before it has the entries.
+        let settled =
+            steady && has_entries && copying.is_over(&status) && !status.has_recovering_member();
         // An override does not end by itself, so it is not waited for.
         let settled = settled && status.problems_beyond(status.overridden.len()).is_empty();
         if settled || Instant::now() > deadline {
@@ -268,22 +272,27 @@ pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status
     }
 }
 
-/// By each member of this epoch, the least evidence that it has said it lacks, and when it first said so.
+/// By each host in this epoch, the least evidence that it has said it lacks, and when it first said so.
 #[derive(Default)]
 struct Copying(BTreeMap<(Epoch, HostId), (u64, Instant)>);
 
 impl Copying {
-    /// Whether 2f+1 members have all the evidence that they can get. Some may be lost for good, so a member that has
-    /// long made no progress counts too.
+    /// Whether 2f+1 members vote, and they and every other host have all the evidence that they can get. Some may be
+    /// lost for good, so a host that has long made no progress counts too.
     fn is_over(&mut self, status: &Status) -> bool {
-        let is_done = |member: &&MemberRow| {
-            let now = (member.evidence_missing, Instant::now());
-            let least = self.0.entry((status.epoch, member.host)).or_insert(now);
-            *least = now.min(*least);
-            least.0 == 0 || least.1.elapsed() > limits::COPYING_STALLED_AFTER
-        };
-        let voting = status.members.iter().filter(|member| member.state == "voting");
-        3 * voting.filter(is_done).count() > 2 * status.members.len()
+        let (voting, idle): (Vec<_>, Vec<_>) =
+            status.members.iter().partition(|member| member.state == "voting");
+        let mut is_over = 3 * voting.len() > 2 * status.members.len();
+        for (&host, &missing) in &status.evidence_missing {
+            // A member that has yet to begin its term does not know what it lacks.
+            if idle.iter().all(|member| member.host != host) {
+                let now = (missing, Instant::now());
+                let least = self.0.entry((status.epoch, host)).or_insert(now);
+                *least = now.min(*least);
+                is_over &= least.0 == 0 || least.1.elapsed() > limits::COPYING_STALLED_AFTER;
+            }
+        }
+        is_over
     }
 }
 
@@ -304,7 +313,6 @@ fn member_rows(session: &Session, answers: &ByHost<Presence>) -> Vec<MemberRow> 
             datacenter: fleet.datacenter_name_of(host).unwrap_or_default().to_owned(),
             state,
             copying: answers.get(&host).is_some_and(|answer| answer.copying),
-            evidence_missing: answers.get(&host).map_or(0, |answer| answer.candidates_missing),
         }
     };
     session.members().into_iter().map(member).collect()
@@ -385,6 +393,11 @@ impl Status {
     fn is_committee_of_other_version(&self) -> bool {
         let others = self.members.iter().filter(|member| member.state == OTHER_VERSION);
         3 * others.count() > 2 * self.members.len()
+    }
+
+    fn copying_without_seat(&self) -> Vec<HostId> {
+        let lacking = self.evidence_missing.iter().filter(|it| *it.1 > 0).map(|it| *it.0);
+        lacking.filter(|host| !self.committee.contains(host)).collect()
     }
 
     fn has_recovering_member(&self) -> bool {
@@ -511,6 +524,10 @@ impl fmt::Display for Status {
             .for_each(|host| by_reason.entry(host.why).or_default().push(host.host));
         for (why, hosts) in by_reason {
             writeln!(f, "{why:12} {}", self.names.abridged(&hosts))?;
+        }
+        if let copying @ [_, ..] = &self.copying_without_seat()[..] {
+            let names = self.names.abridged(copying);
+            writeln!(f, "copying      {names}: do not empty any host's disk yet")?;
         }
         if !self.awaited.is_empty() {
             writeln!(f, "to be seated {}", self.names.abridged(&self.awaited))?;

@@ -176,7 +176,8 @@ fn a_true_variant_outlasts_the_loss_of_every_disk_in_turn() {
 fn an_operator_counts_on_a_copy_only_if_a_correct_member_does() {
     let is_sure = |answers: &[Message]| {
         let (chain, mut testimony) = (log(), Testimony::new(signature(1), true));
-        let lies = chain.evidence_replicas(signature(1)).map(|it| (it, false_rivals(["lie"])));
+        let replicas = chain.evidence_replicas(signature(1)).into_iter();
+        let lies = Vec::from_iter(replicas.map(|it| (it, false_rivals(["lie"]))));
         let lies = lies.into_iter().filter(|it| !chain.committee().has(it.0));
         for (host, answer) in lies.chain(members::<4>().into_iter().zip(answers.to_vec())) {
             testimony.add(&chain, host, &answer.into_copies().unwrap());
