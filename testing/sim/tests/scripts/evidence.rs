@@ -235,3 +235,26 @@ fn a_member_that_cannot_reproduce_some_evidence_keeps_it_and_stops_copying() -> 
     world.start_all()?;
     world.expect("its copy is served", 4 * PATIENCE, |it| it.evidence(members[1], 1).is_some())
 }
+
+#[test]
+fn no_member_is_copying_once_a_stranded_signature_is_barred() -> Verdict {
+    let mut world = fleet(Plan::new(4, 0))?;
+    let (host, members) = (detector(&world), world.members());
+    world.stop_ordering();
+    world.detect(host, 1);
+    world.expect("enforced", ms(1000), |world| world.all_enforce(1))?;
+    for &host in members.iter().chain([&host]) {
+        world.lose_disk(host, Loss::Empty, true);
+    }
+    world.set_network_conditions(Default::default());
+    world.start_all()?;
+    world.run_for(PATIENCE)?;
+    let copying = |world: &World| {
+        members.iter().filter(|&&it| world.host(it).unwrap().status().presence.copying).count()
+    };
+    assert_eq!(copying(&world), 4, "the control");
+    world.command(Command::Bar(sandbox::signature(1)));
+    world.run_for(PATIENCE)?;
+    assert_eq!(copying(&world), 0, "core-362");
+    Ok(())
+}

@@ -115,7 +115,9 @@ impl Membership {
             return 0;
         }
         let is_synced = |signature| self.member().is_some_and(|it| it.has_synced(signature));
-        cx.confirmed.iter(cx.chain).filter(|&(signature, _)| !is_synced(signature)).count()
+        // A signature is barred once its candidate is lost for good, and no host enforces it then.
+        let is_barred = |it| cx.chain.services().ruling(it).is_some_and(|it| it.is_revoked);
+        cx.confirmed.iter(cx.chain).filter(|&(it, _)| !is_synced(it) && !is_barred(it)).count()
     }
 
     /// The key with which to attest this host's height. There is none if the host may have helped to
