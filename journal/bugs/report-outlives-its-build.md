@@ -1,6 +1,6 @@
 # A detector's report is lost if its build is retired while its agent is down
 
-Ids: record-132. Partly fixed.
+Ids: record-132. Fixed.
 
 An independent test of the core found it.
 
@@ -8,8 +8,6 @@ An independent test of the core found it.
 
 **Cause.** `prepare`, in `crates/daemon/agent/src/servers/reports.rs`, replays the report on the builds that are left. `other_name` accepts only a fault that shares its site or its object with the server's, and a renamed bug shares neither.
 
-**Fix.** If the build lacks the site of a reported write, a faulting write of the same class stands for it.
+**Fix.** If the build lacks the reported site, a fault of the same class and direction stands for it, and one that is not revoked comes first. At first only a write did, for fear of signing a harmless read. But only reads that a server of the new build would stop and report by itself count: those of a freed block, or of over 8 bytes. So the signature is the one that a detector of that build would get from the same input.
 
-**What is left.** A reported read is still dropped, since nothing tells it from a harmless read of the new build.
-
-**Test.** [`report_outlives_its_build.py`](../../testing/known-bugs/cases/upgrades/report_outlives_its_build.py). `reported_read_outlives_its_build.py`, beside it, is an expected failure.
+**Tests.** [`report_outlives_its_build.py`](../../testing/known-bugs/cases/upgrades/report_outlives_its_build.py), and `reported_read_outlives_its_build.py` beside it.

@@ -2,7 +2,7 @@
 
 Trigger: meanwhile an upgrade renames the bug, and `cordon retire --older` succeeds.
 Control: the same, with no retirement.
-Expected failure: the bug gets no signature, although the transcript trips it on the new build.
+Before the fix: the bug gets no signature, although the transcript trips it on the new build.
 """
 
 import shutil
@@ -10,7 +10,7 @@ import shutil
 from rig.fleet import LabFleet
 from rig.program import WORK, wait_for
 from rig.servers import command_server
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 from rig.versions import linked_server
 
 SOURCE = """
@@ -44,7 +44,7 @@ def returned_host(old, new, is_retired):
     return host
 
 
-@open_bug("record-132")
+@fixed_bug("record-132")
 def case():
     old, new = build(0), build(1)
     control = returned_host(old, new, is_retired=False)

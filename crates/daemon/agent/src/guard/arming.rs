@@ -43,7 +43,7 @@ impl Guard {
         })
     }
 
-    pub(super) fn is_revoked(&self, build: BuildId, bug: BugId) -> bool {
+    pub(crate) fn is_revoked(&self, build: BuildId, bug: BugId) -> bool {
         self.is_decided(build, &bug) && read_lock(&self.table).basis(build, bug).is_none()
     }
 

@@ -215,7 +215,7 @@ fn prepare(
     let mut refusal = None;
     for (nth, (build, program)) in loaded.iter().enumerate() {
         if nth == 0 || !lacks_site(program) {
-            match prepare_at_any_port(*build, program, reported, &input, clients) {
+            match prepare_at_any_port(agent, *build, program, reported, &input, clients) {
                 Err(why) => refusal.get_or_insert(why),
                 outcome => return outcome,
             };
@@ -225,13 +225,14 @@ fn prepare(
 }
 
 fn prepare_at_any_port(
+    agent: &Agent,
     build: BuildId,
     program: &Program,
     reported: Fault,
     input: &Bytes,
     clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
-    let prepare = |input| prepare_on(build, program, reported, input, clients);
+    let prepare = |input| prepare_on(agent, build, program, reported, input, clients);
     let elsewhere = || {
         let recording =
             Transcript::decode(input.clone()).ok().filter(|_| clients == Clients::Last)?;
@@ -243,6 +244,7 @@ fn prepare_at_any_port(
 
 /// Returns the detection, and how long its input takes to replay.
 fn prepare_on(
+    agent: &Agent,
     build: BuildId,
     program: &Program,
     reported: Fault,
@@ -256,14 +258,17 @@ fn prepare_on(
     let shorten = |name| {
         Some((name, minimise(sandbox, &transcript, name, clients, Instant::now() + MINIMISE_FOR)?))
     };
+    let is_revoked = |name: BugName| agent.guard.is_revoked(build, name.id());
+    let other_name =
+        |transcript: &Transcript| other_name(sandbox, transcript, reported, is_revoked);
     let (name, shortest) = match shorten(reported.name) {
         Some(found) => found,
         // A search for the server's own name could outlast the hold, and another that covers it is as good.
         None if clients == Clients::Last => {
-            let other = other_name(sandbox, &last_client(&transcript), reported)?;
+            let other = other_name(&last_client(&transcript))?;
             Some(other).filter(|it| *it != reported.name).and_then(shorten).ok_or(FLAKY)?
         }
-        None => shorten(other_name(sandbox, &transcript, reported)?).ok_or(FLAKY)?,
+        None => shorten(other_name(&transcript)?).ok_or(FLAKY)?,
     };
     let (input, began) = (Bytes::from(shortest.encode()), Instant::now());
     if input.len() > REPORTABLE_BYTES_MAX {
@@ -290,16 +295,19 @@ fn other_name(
     sandbox: &Sandbox,
     transcript: &Transcript,
     reported: Fault,
+    is_revoked: impl Fn(BugName) -> bool,
 ) -> Result<BugName, Refusal> {
     let why = match sandbox.replay(transcript, SERVER_REPLAY_BUDGET) {
         Verdict::Faulted(faults) => {
             let faults = || faults.iter().filter(|it| is_reportable(it));
-            // The server's build may have been retired since. A faulting write needs nobody's word to be a bug.
-            let may_be_renamed =
-                reported.write && sandbox.bundle().sites().get(reported.name.site).is_none();
+            // The server's build may have been retired since. A server of this one would report such a fault too.
+            let may_be_renamed = sandbox.bundle().sites().get(reported.name.site).is_none();
+            let is_alike =
+                |it: &&Fault| (it.write, it.name.class) == (reported.write, reported.name.class);
             let renamed = || {
                 faults()
-                    .find(|it| may_be_renamed && it.write && it.name.class == reported.name.class)
+                    .filter(|it| may_be_renamed && is_alike(it))
+                    .min_by_key(|it| is_revoked(it.name))
             };
             match faults().find(|it| it.name.covers(reported.name)).or_else(renamed) {
                 Some(fault) => return Ok(fault.name),
