@@ -9,10 +9,10 @@ Two other gaps stand with it, and have no test. Evidence of the last seconds is 
 
 **Cause.** An ordinary host is removed by one entry, with no state of leaving in between.
 
-**Fix.** The last question of the wait is the new message `Leaving`. The host answers it as before, and from that step on answers `busy` in place of `kept`, for twice the command's lifetime and at most an hour. It still saves and submits each input, and answers 202 on a confirmation. So whatever it called kept is confirmed before the command is sealed. The log has no new rule. The host saves the notice, so that a restart does not end it.
+**Fix.** The last question of the wait is the new message `Leaving`. The host answers it as before, and from that step on answers `busy` in place of `kept`, for twice the command's lifetime and at most an hour. It still saves and submits each input, and answers 202 on a confirmation. So whatever it called kept is confirmed before the command is sealed. The log has no new rule. The host answers only once it has synced the notice, so that neither a restart nor a power cut ends it.
 
-**Cost.** One more round trip. After a draft, or a command that fails, the host does not answer `kept` for a minute. An older agent drops the message, so the command waits for three questions, warns, and goes on.
+**Cost.** One more round trip. After a draft, or a command that fails, the host does not answer `kept` for a minute. An older agent drops the message, and one with a slow or failed disk does not answer it, so the command waits for three questions, warns, and goes on.
 
 **What is left.** A host that the operator cannot reach gets no notice, and one that loses power before the notice is synced forgets it. The answer does not wait for that sync, since a failed disk is a usual reason to remove a host. The first cannot be told from a dead host, which must be removable, and it cannot tell its own cut from one during which it should keep inputs. Closing that needs a way for an operator to collect a removed host's inputs. What a guard reports by itself in that gap has no detector to repeat it. The two gaps in evidence were not tried.
 
-**Tests.** The case `detections/kept_just_before_leaving.py`, `a_notice_of_removal_outlasts_a_restart`, and `only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_its_time`. The simulator's expected failure `a_detection_that_is_kept_just_before_its_host_leaves_reaches_the_log` shows a host that is cut off throughout.
+**Tests.** The case `detections/kept_just_before_leaving.py`, `a_notice_of_removal_outlasts_a_restart`, `a_notice_of_removal_is_answered_only_once_it_is_synced`, and `only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_its_time`. The simulator's expected failure `a_detection_that_is_kept_just_before_its_host_leaves_reaches_the_log` shows a host that is cut off throughout.

@@ -15,6 +15,8 @@ pub(crate) enum AfterSync {
     Copies(Vec<Signature>),
     /// Tell these detectors that their inputs are on this host's disk.
     Kept(Vec<RequestId>),
+    /// Answer this operator's notice of removal, which had this nonce.
+    Notice(HostId, u64),
     /// Note beside the host's keys that its log has reached this height.
     HighWater(Height),
     /// Stop saying that the disk has lost something.

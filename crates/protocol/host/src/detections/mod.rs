@@ -186,13 +186,21 @@ impl Detections {
         }
     }
 
-    /// Nothing waits for the sync, since a host whose disk has failed must still be removable.
-    pub fn on_notice_of_removal(&mut self, now: Time, date: Time, within: Time, out: &mut Outbox) {
+    /// The `answer` waits for a sync, so that a power cut cannot undo the promise. A host whose disk has failed
+    /// gives none, and is removed like one that is down.
+    pub fn on_notice_of_removal(
+        &mut self,
+        now: Time,
+        date: Time,
+        within: Time,
+        answer: AfterSync,
+        out: &mut Outbox,
+    ) {
         let within = within.min(REMOVAL_NOTICE_MAX);
         self.may_leave_until = self.may_leave_until.max(now + within);
-        if !within.is_zero() && !out.is_disk_stuck() {
+        if !out.is_disk_stuck() {
             out.actions.push(Action::Save(Record::NoticeOfRemoval { date, within }));
-            out.sync(AfterSync::Nothing);
+            out.sync(answer);
         }
     }
 

@@ -122,6 +122,7 @@ impl Host {
                 };
                 out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, reply)))
             }
+            AfterSync::Notice(from, nonce) => self.answer_recovery_query(from, nonce),
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
             AfterSync::Recovered => self.startup.on_recovery_synced(),
             AfterSync::Archived(height) => self.storage.on_archived(height),
@@ -168,13 +169,13 @@ impl Host {
                 if !self.server.admits_presence_query(cx, from) => {}
             Message::RecoveryQuery { nonce } => self.answer_recovery_query(from, nonce),
             Message::Leaving { nonce, within } if operator => {
-                // A viewer can remove no host.
+                // A viewer can remove no host, and a notice of no length only asks for the version.
                 let sender = from.as_operator().and_then(|it| cx.chain.fleet().operators().get(it));
-                if sender.is_some_and(|it| it.key.is_some()) {
-                    let date = self.membership.date(cx.now);
-                    self.detections.on_notice_of_removal(cx.now, date, within, &mut self.out);
+                if within.is_zero() || sender.is_none_or(|it| it.key.is_none()) {
+                    return self.answer_recovery_query(from, nonce);
                 }
-                self.answer_recovery_query(from, nonce)
+                let (date, answer) = (self.membership.date(cx.now), AfterSync::Notice(from, nonce));
+                self.detections.on_notice_of_removal(cx.now, date, within, answer, &mut self.out);
             }
             Message::WantSealedPresence { nonce, .. } if operator => {
                 self.answer_with_seal(from, nonce)

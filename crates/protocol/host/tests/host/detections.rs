@@ -96,6 +96,21 @@ fn only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_it
 }
 
 #[test]
+fn a_notice_of_removal_is_answered_only_once_it_is_synced() {
+    let ([me], within) = (ordinary(), Time::from_secs(60));
+    let (mut host, now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
+    let answers = |actions: &[Action]| {
+        actions.iter().any(|it| {
+            matches!(it, Action::Send { message: cordon_host::Message::Present { .. }, .. })
+        })
+    };
+    let (from, message) = (HostId(u32::MAX), cordon_host::Message::Leaving { nonce: 1, within });
+    let actions = step(&mut host, now, Input::Message { from, message });
+    assert!(!answers(&actions), "K24: a power cut could still undo the notice");
+    assert!(answers(&step(&mut host, now, Input::Synced)));
+}
+
+#[test]
 fn a_notice_of_removal_outlasts_a_restart() {
     let ([me], within) = (ordinary(), Time::from_secs(60));
     let (mut host, mut now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);

@@ -117,8 +117,11 @@ fn await_detections(session: &mut Session, host: HostId) -> Result<()> {
             keeps = give_notice(session, host).map(|it| it.keeps_detection);
             if keeps.is_none() {
                 eprintln!(
-                    "warning: {name} has an older agent, or has stopped answering; keep its disk if it may still be getting detections"
+                    "warning: {name} has an older agent or a slow disk, or has stopped answering; keep its disk if it may still be getting detections"
                 );
+                // It may have kept one just before the notice came.
+                let answers = session.query_presence(&[host], limits::THOROUGH_PASSES);
+                keeps = answers.get(&host).map(|it| it.keeps_detection);
             }
         }
         if keeps != Some(true) {
