@@ -1,6 +1,6 @@
 # A host that was suspended keeps its lease
 
-Ids: core-380. Open.
+Ids: core-380. Fixed.
 
 **Found by** an independent test of the core.
 
@@ -12,6 +12,6 @@ No machine was really suspended. The test stops the agent, and a preloaded libra
 
 By reading, the same lease lets such a host tell a detector `not_an_exploit` or `revoked` by builds and revocations that are out of date.
 
-**Why it is open.** No fix has been tried. The lease could also be measured by `CLOCK_BOOTTIME`. A hypervisor may hide a pause from that clock too, so a forward jump of the wall clock should end the lease as well.
+**Fix.** The agent measures the protocol's time by `CLOCK_BOOTTIME`, so a suspension is to it what SIGSTOP is. A pause that a hypervisor hides from all the machine's clocks is a clock that loses time, which section 10 does not allow for.
 
-**Test.** `testing/known-bugs/run core-380`, an expected failure.
+**Test.** `testing/known-bugs/run core-380`.

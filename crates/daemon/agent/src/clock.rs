@@ -1,4 +1,4 @@
-//! The wall clock, for timestamps, and a thread's processor time. Timeouts use the monotonic clock instead.
+//! The wall clock, for timestamps, the clock of the protocol, and a thread's processor time.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -14,6 +14,20 @@ pub fn wall_clock() -> Time {
 /// The time since the machine booted, which goes on while it is suspended.
 pub(crate) fn uptime() -> Time {
     Time::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default()
+}
+
+/// When the agent started. An `Instant` would leave out a suspension of the machine, and so prolong a lease.
+#[derive(Clone, Copy)]
+pub(crate) struct Start(Time);
+
+impl Start {
+    pub fn now() -> Self {
+        Self(uptime())
+    }
+
+    pub fn elapsed(self) -> Time {
+        uptime().saturating_sub(self.0)
+    }
 }
 
 /// If the kernel does not name the boot, every start counts as a reboot.

@@ -5,7 +5,6 @@ use std::io;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_host::{Host, Input, Protocol, Setup};
@@ -216,7 +215,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         event_log,
         ready_at_us: 0.into(),
         lease,
-        started: Instant::now(),
+        started: crate::clock::Start::now(),
         reloads: Lane::new(1),
         events: Mutex::new(failures),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,

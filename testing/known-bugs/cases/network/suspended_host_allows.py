@@ -3,7 +3,7 @@
 Trigger: the host is stopped for over 5 s, and its CLOCK_MONOTONIC leaves that time out, as Linux's does in a suspend.
 Its other clocks go on. The datagrams that came meanwhile are lost, and its link is not back when it is asked.
 Control: a host that was only stopped for that time answers `unchecked`.
-Expected failure: the suspended host is ready, and answers `allow`.
+Before the fix: the suspended host is ready, and answers `allow`.
 """
 
 import os
@@ -15,7 +15,7 @@ from rig.fleet import LabFleet
 from rig.network import filter_input
 from rig.program import WORK, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 CLOCK = r"""
 #include <fcntl.h>
@@ -38,7 +38,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 """
 
 
-@open_bug("core-380", alone=True, needs=["nftables"])
+@fixed_bug("core-380", alone=True, needs=["nftables"])
 def case():
     fleet, slept, library = LabFleet(hosts=9), WORK / "slept", WORK / "suspend.so"
     suspended, stopped, deaf, detector, *_ = fleet.split()[1]

@@ -3,11 +3,11 @@
 //! If the disk fails or hangs, the wait ends and the request is unchecked.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use cordon_host::{Lifts, Standing};
-use tokio::time::timeout_at;
+use tokio::time::timeout;
 
+use crate::clock::Start;
 use crate::guard::Guard;
 use crate::limits::LIFT_SYNC_TIMEOUT;
 use crate::locks::{read_lock, write_lock};
@@ -36,7 +36,7 @@ impl Guard {
 
     /// Waits until each lift so far is synced or overdue. Later ones do not prolong the wait. The host's
     /// time is measured from `started`.
-    pub async fn wait_for_lifts(&self, started: Instant) {
+    pub async fn wait_for_lifts(&self, started: Start) {
         let Some(last) = self.lifts().unsynced_since().max() else { return };
         let (now, mut changes) = (started.elapsed(), self.changes());
         let is_awaited = |since| now < since + LIFT_SYNC_TIMEOUT && since <= last;
@@ -45,6 +45,6 @@ impl Guard {
                 changes.changed().await.expect("the guard outlives its requests");
             }
         };
-        timeout_at((started + last + LIFT_SYNC_TIMEOUT).into(), synced).await.ok();
+        timeout((last + LIFT_SYNC_TIMEOUT).saturating_sub(now), synced).await.ok();
     }
 }

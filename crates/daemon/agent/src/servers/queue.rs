@@ -29,8 +29,8 @@ impl Queue {
     }
 
     pub fn charge(&self, agent: &Agent, began: Instant) {
-        lock_mutex(&self.futile)
-            .charge(began - agent.started, began.elapsed() * FUTILE_REPLAY_COST);
+        let (now, took) = (agent.started.elapsed(), began.elapsed());
+        lock_mutex(&self.futile).charge(now.saturating_sub(took), took * FUTILE_REPLAY_COST);
     }
 
     pub fn owes(&self, now: Time) -> bool {

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, RwLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_host::{CheckedPage, Detection, Input, Lease, Protocol, Reply, Sandboxes, Standing};
@@ -102,7 +102,7 @@ pub(crate) struct Agent {
     /// The host's lease, as of the engine's last turn.
     pub lease: RwLock<Lease>,
     /// The protocol's time is measured from this instant.
-    pub started: Instant,
+    pub started: crate::clock::Start,
     /// Where reloads of the override file run, one at a time, so that a slow one cannot undo a later one.
     pub reloads: Lane,
     /// Events that the engine has yet to handle.
