@@ -12,6 +12,16 @@ An independent attack on the fix of record-12 found it.
 
 If a cut keeps only some of those bugs, the host follows the input to that build again, for the rest. Each round needs a new bug, so the rounds end.
 
-**What is left.** Members take no evidence over the build's limit. So an exploit that needs more bytes than that gets no signature there, and the host drops it with a warning. Closing this needs members to replay longer evidence than the build allows. That was rejected by reading, and not tried: a released agent counts such evidence as tripping no bug, and blames its sender. It therefore needs a new wire version.
+**What is left.** Members take no evidence over the build's limit. So an exploit that needs more bytes than that gets no signature there, and the host drops it with a warning.
+
+**A failed attempt.** Witnesses and members replayed evidence of up to 4 MiB whatever the limit, and the host submitted the whole input if no cut fitted. It is the commit *Try replaying evidence that is longer than its build allows*. Each fleet had eight hosts and four seats.
+
+| Fleet | Outcome |
+|---|---|
+| Every host had the change | The exploit was blocked 0.6 s after the cut healed |
+| Two members lacked it | No signature in 20 s. They take such evidence for a lie |
+| The new harness copied its request into 1,024 bytes, as its limit lets it | That copy was signed, and a harmless request of 2,000 bytes went from `allow` to `block` |
+
+A new wire version would mend the second, but not the third. A member has only the new build, so it cannot tell a bug that needs more bytes from a harness that relies on its limit, and any one host could have the latter signed. A false signature is the worse fault, so the change is undone.
 
 **Tests.** The cases `detections/cut_keeps_the_reported_bugs.py` and `bugs_that_do_not_fit_together.py`, and the expected failure `detections/exploit_that_cannot_fit.py`.

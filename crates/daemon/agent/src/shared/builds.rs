@@ -155,9 +155,13 @@ impl Agent {
                     (found.input, found.bugs) = (cut.evidence, cut.bugs);
                     return Some(cut.is_partial);
                 }
-                // No part that fits trips a new bug, so the whole is submitted.
-                None => {}
+                None => tracing::warn!(
+                    service = program.name(),
+                    build = found.build.0,
+                    "an exploit is over this build's max_request_bytes, and no part that fits trips a new bug there"
+                ),
             }
+            return Some(false);
         }
         let Outcome { bugs: mut reads, reportable, .. } = program.run(&found.input).ok()?;
         reads.retain(|it| !reportable.contains(it));

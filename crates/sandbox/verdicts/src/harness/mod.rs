@@ -57,7 +57,7 @@ impl Harness {
     }
 
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
-        fits(evidence::split(input).0.len(), REQUEST_BYTES_MAX)?;
+        self.check_size(input)?;
         Ok(self.outcome(&self.replay(input, Role::Member)?))
     }
 
@@ -66,7 +66,7 @@ impl Harness {
     }
 
     pub fn finds(&self, input: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
-        fits(evidence::split(input).0.len(), REQUEST_BYTES_MAX)?;
+        self.check_size(input)?;
         let Some(name) = BugName::from_id(bug) else { return Ok(false) };
         let called = self.seek(input, role, Some(name))?;
         let end = if called.may_hide_more {
