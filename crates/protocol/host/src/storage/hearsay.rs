@@ -22,7 +22,9 @@ pub(super) struct Hearsay {
 
 impl Hearsay {
     pub fn new(cx: Context, signature: Signature, has_doubtful: bool) -> Self {
-        let testimony = Testimony::new(signature, !certifiers(cx, signature).contains(&cx.me));
+        let mut testimony = Testimony::new(signature, !certifiers(cx, signature).contains(&cx.me));
+        let seat = cx.chain.committee().hosts().position(|it| it == cx.me);
+        testimony.favoured = (seat.unwrap_or(cx.me.0 as usize) + 1) % cx.chain.committee().size();
         Self { testimony, asked: BTreeMap::new(), gathered: BTreeMap::new(), has_doubtful }
     }
 
