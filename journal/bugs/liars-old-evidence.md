@@ -21,7 +21,17 @@ Copies of f+1 certifiers surely include a true one. With fewer, a host saves all
 **Cost.** A host fetches such evidence from 2f+1 hosts, and not f+1. Its rivals take at most 4 MiB, as one liar's copy could before.
 
 **The bound.** All rivals share one message, and the smallest go first. So liars cannot crowd out a variant of up to 4 MiB / (f+1), less its reports, which is 370 KB with 31 seats. Nor can they one of any size that f+1 certifiers have.
-A message for each rival would lift that limit, at eleven times the disk for an attacker to fill. We did not build it. A guess that an earlier build saved still looks like a true copy to other hosts.
+A guess that an earlier build saved still looks like a true copy to other hosts.
+
+**Two attempts to lift the bound failed.** The test had four certifiers with different copies of 2 MiB, of which one was a lie. The three correct ones lost their disks in turn, in two orders.
+
+| Attempt | Outcome |
+|---|---|
+| None | The last true copy went with the third disk |
+| Each host keeps another certifier's copy first, so that hosts differ. It is the commit *Try having each host keep another certifier's large copy* | It went with the fifth disk in one order, and the third in the other. Only one host then ascribes each copy, so the next cannot tell it from a lie |
+| A host keeps f+1 messages' worth of rivals | It can no longer send what it has saved, since that is over the largest message. With 31 seats it would be 44 MiB, and a store refuses a record of over 16 MiB |
+
+No rule for choosing can do better within one message. A host that sees f+1 different copies, each from one certifier, cannot tell which is true, so it must keep them all, and f liars choose the sizes of theirs. What remains is several messages and records for one signature. That changes the wire and the store, which hosts of 0.2.0 share, and lets liars fill eleven times the disk.
 
 The tests are `tests/host/evidence/hearsay.rs` of `cordon-host`, in which every certifier loses its disk in turn under five kinds of lie, and the transcript `old_evidence.md`.
 

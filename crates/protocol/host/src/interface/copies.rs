@@ -100,14 +100,12 @@ pub struct Testimony {
     signature: Signature,
     /// Whether a later committee may vouch for a single input. Early builds of 0.2.0 did so for a guess.
     trusts_heirs: bool,
-    /// The place of the certifier whose copy this host keeps first, so that hosts differ if not all fit.
-    pub(crate) favoured: usize,
     pub(crate) heard: BTreeMap<HostId, Kept>,
 }
 
 impl Testimony {
     pub fn new(signature: Signature, trusts_heirs: bool) -> Self {
-        Self { signature, trusts_heirs, favoured: 0, heard: BTreeMap::new() }
+        Self { signature, trusts_heirs, heard: BTreeMap::new() }
     }
 
     /// The groups of keepers, the best informed first. All but the last are committees.
@@ -190,9 +188,7 @@ impl Testimony {
         }
         // All must fit in one message. The smallest go first, so that liars gain nothing by padding theirs.
         let mut rivals = Vec::from_iter(had_by);
-        rivals.sort_by_key(|it| {
-            ((it.1.count_ones() as usize) < needed, it.1 >> self.favoured & 1 == 0, it.1 == 0)
-        });
+        rivals.sort_by_key(|it| ((it.1.count_ones() as usize) < needed, it.1 == 0));
         let mut bytes = 0;
         rivals.retain(|&(CopyId(size, _), _)| {
             let fits = bytes == 0 || bytes + size <= INPUT_BYTES_MAX;

@@ -22,9 +22,7 @@ pub(super) struct Hearsay {
 
 impl Hearsay {
     pub fn new(cx: Context, signature: Signature, has_doubtful: bool) -> Self {
-        let mut testimony = Testimony::new(signature, !certifiers(cx, signature).contains(&cx.me));
-        let seat = cx.chain.committee().hosts().position(|it| it == cx.me);
-        testimony.favoured = (seat.unwrap_or(cx.me.0 as usize) + 1) % cx.chain.committee().size();
+        let testimony = Testimony::new(signature, !certifiers(cx, signature).contains(&cx.me));
         Self { testimony, asked: BTreeMap::new(), gathered: BTreeMap::new(), has_doubtful }
     }
 

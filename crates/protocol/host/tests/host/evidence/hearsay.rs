@@ -190,21 +190,6 @@ fn an_operator_counts_on_a_copy_only_if_a_correct_member_does() {
     assert!(is_sure(&[reported("lie"), reported("exploit")]));
 }
 
-#[test]
-fn a_large_variant_outlasts_the_loss_of_every_disk_in_turn() {
-    let turns = |order: [usize; 3]| {
-        let copies = [0, 1, 2, 3].map(|it| padded(["lie", "exploit"][it.min(1)], (2 << 20) + it));
-        let mut disks = copies.map(|it| Some(reported(it)));
-        let mut has_exploit = [false, true, true, true];
-        order.into_iter().cycle().take(9).position(|seat| {
-            let kept = kept_by(certifier(seat), |seat, _| disks[seat.unwrap_or(0)].clone());
-            (has_exploit[seat], disks[seat]) = (kept.has_exploit(), kept.message);
-            !has_exploit.contains(&true)
-        })
-    };
-    assert_eq!([[1, 2, 3], [3, 2, 1]].map(turns), [None; 2]);
-}
-
 mod known_bugs {
     use super::*;
 
