@@ -13,6 +13,10 @@ Two other gaps stand with it, and have no test. Evidence of the last seconds is 
 
 **Cost.** One more round trip. After a draft, or a command that fails, the host does not answer `kept` for a minute. An older agent drops the message, and one with a slow or failed disk does not answer it, so the command waits for three questions, warns, and goes on.
 
-**What is left.** A host that the operator cannot reach gets no notice, and one that loses power before the notice is synced forgets it. The answer does not wait for that sync, since a failed disk is a usual reason to remove a host. The first cannot be told from a dead host, which must be removable, and it cannot tell its own cut from one during which it should keep inputs. Closing that needs a way for an operator to collect a removed host's inputs. What a guard reports by itself in that gap has no detector to repeat it. The two gaps in evidence were not tried.
+**What is left.** A host that the operator cannot reach gets no notice, and what it keeps stays on its disk. The command warns of that. The manual now says how a new host takes over that disk and submits its inputs, which needed no change to the code.
 
-**Tests.** The case `detections/kept_just_before_leaving.py`, `a_notice_of_removal_outlasts_a_restart`, `a_notice_of_removal_is_answered_only_once_it_is_synced`, and `only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_its_time`. The simulator's expected failure `a_detection_that_is_kept_just_before_its_host_leaves_reaches_the_log` shows a host that is cut off throughout.
+No design can do this without the operator. The host cannot tell its own cut from one during which it must keep inputs, and a server's or a guard's report has no other owner. The operator cannot tell it from a dead host, which must be removable. Once it is removed, the fleet promises never to listen to it again, and soon forgets its key.
+
+Of the two gaps in evidence, `status --wait` now [waits for every copy](wait-ignores-ordinary-hosts.md). An operator who does not wait can still empty every signer's disk first. The second gap was not tried, and only `cordon audit` reports it.
+
+**Tests.** The cases `detections/kept_just_before_leaving.py` and `kept_by_a_removed_host.py`, `a_notice_of_removal_outlasts_a_restart`, `a_notice_of_removal_is_answered_only_once_it_is_synced`, and `only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_its_time`. The simulator's expected failure `a_detection_that_is_kept_just_before_its_host_leaves_reaches_the_log` shows a host that is cut off throughout.
