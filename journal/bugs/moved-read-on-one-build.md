@@ -10,10 +10,10 @@ An independent test of the core found it.
 
 **A failed attempt.** The other build got signatures for every read that the input makes there. That [signed a harmless read](harmless-read-of-another-build.md) of a build without the bug, and was undone. It also missed a moved read if the same input made an overrun on that build (core-132).
 
-**Fix.** If a reported read has no counterpart on another build of a real server, that build gets a signature for the input's first new read of the same class that its own detectors would report. That is a read of over 8 bytes, or of a block that is gone. It gets an entry of its own, and nothing claims that the two are one bug. The same holds if the first build has been retired, and beside an overrun.
+**A second failed attempt.** The other build got a signature only for the input's first new read of the same class that its own detectors would report: one of over 8 bytes, or of a block that is gone. It is the commit *Sign a moved or renamed read that its build's own detectors would report*. That stopped the exploit in all four set-ups that were tried, and spared the harmless read. But nothing links the two entries, so [a revocation lifted only one](revocation-misses-a-moved-read.md) again. To link them by so little would let a revocation or an upgrade take one bug for another.
 
-**Cost.** Two more replays for such an input. A harmless read of over 8 bytes that `benign/` lacks can be signed this way, as it [already is](real-faults-in-legitimate-requests.md) once a detector meets it.
+**Fix.** That rule stays for a real server's input whose own build has been retired, since there is then no second entry, and the input would otherwise be lost. It costs two more replays. A harmless read of over 8 bytes that `benign/` lacks can be signed this way, as it [already is](real-faults-in-legitimate-requests.md) once a detector meets it.
 
-**What is left.** A read that the other build would not report by itself is still not signed there: one of up to 8 bytes, or a harness's unless its settings make it reportable. In both this case and the failed attempt's, the input makes a short read of another object in another function. Only the source says that one is the bug and the other harmless, so any rule would be a guess.
+**What is left.** While both builds are enrolled, the other gets its signature only once one of its own detectors meets the attack. A read of up to 8 bytes never does.
 
-**Tests.** [`moved_read_on_one_build.py`](../../testing/known-bugs/cases/upgrades/moved_read_on_one_build.py), and the expected failure `moved_short_read_on_one_build.py`.
+**Tests.** The case `upgrades/moved_read_outlives_its_build.py`, and the expected failure [`moved_read_on_one_build.py`](../../testing/known-bugs/cases/upgrades/moved_read_on_one_build.py).

@@ -96,7 +96,6 @@ impl Agent {
     ) -> Option<()> {
         let is_revoked = |it| self.guard.services().ruling(it).is_some_and(|it| it.is_revoked);
         let (revoked, wanted): (Vec<_>, _) = origin.signatures().partition(|&it| is_revoked(it));
-        let mut unmatched = Vec::new();
         for Signature { bug, .. } in wanted {
             let mut outcome = first.follow(bug, &origin.input, program).ok()?;
             // The part of the input that uses up this build's budget may be one that the bug does not need.
@@ -104,9 +103,6 @@ impl Agent {
                 && let Some(shorter) = shortest(first, &origin.input, &origin.bugs)
             {
                 outcome = first.follow(bug, &shorter, program).ok()?;
-            }
-            if matches!(outcome.0, Elsewhere::OtherBug(_) | Elsewhere::OtherRead) {
-                unmatched.push(bug);
             }
             match outcome {
                 (Elsewhere::Named(bug) | Elsewhere::OtherBug(bug), input) => {
@@ -122,7 +118,6 @@ impl Agent {
             }
         }
         let mut others = program.run(&found.input).ok()?.reportable;
-        others.extend(self.moved_reads((origin, first), &unmatched, (found, program))?);
         for Signature { bug, .. } in revoked {
             match first.follow(bug, &origin.input, program).ok()?.0 {
                 Elsewhere::Named(moved) => others.retain(|&it| !BugName::id_covers(moved, it)),
@@ -166,25 +161,24 @@ impl Agent {
         let Outcome { bugs: mut reads, reportable, .. } = program.run(&found.input).ok()?;
         reads.retain(|it| !reportable.contains(it));
         let has_reads = !reads.is_empty();
+        let is_retired = self.guard.services().live_build(origin.build).is_none();
         let mut reads = reported(&origin.input, reads)?;
-        if let Some(first) = first.filter(|_| has_reads && reads.is_empty()) {
-            let moved =
-                |it: &Program| self.moved_reads((origin, it), &origin.bugs, (found, program));
+        if let Some(first) = first.filter(|_| has_reads && is_retired && reads.is_empty()) {
+            let moved = |it: &Program| self.moved_reads((origin, it), (found, program));
             reads = self.programs.with_any(first, moved).unwrap_or(Some(Vec::new()))?;
         }
         found.bugs = [reportable, reads].concat();
         Some(false)
     }
 
-    /// For each read among the `unmatched` bugs of `origin`, the read of its class at which a server of `program` would
-    /// stop the input. Nothing shows that the two are one bug, but a detector of that build would report it by itself.
+    /// For each read among the bugs of `origin`, the read of its class that a detector of `program` would report by itself.
+    /// Nothing shows that the two are one bug, so this is only for a `first` build that can get no entry beside it.
     fn moved_reads(
         &self,
         (origin, first): (&Detection, &Program),
-        unmatched: &[BugId],
         (found, program): (&Detection, &Program),
     ) -> Option<Vec<BugId>> {
-        if unmatched.is_empty() || !(first.takes_transcripts() && program.takes_transcripts()) {
+        if !(first.takes_transcripts() && program.takes_transcripts()) {
             return Some(Vec::new());
         }
         let (before, after) =
@@ -197,7 +191,9 @@ impl Agent {
                 && !self.guard.is_revoked(found.build, fault.bug)
         };
         let gone = before.iter().filter(|it| {
-            !it.write && unmatched.contains(&it.bug) && !self.guard.is_revoked(origin.build, it.bug)
+            !it.write
+                && origin.bugs.contains(&it.bug)
+                && !self.guard.is_revoked(origin.build, it.bug)
         });
         let moved = |own| after.iter().filter(is_reported).find(|it| class(it) == class(own));
         Some(gone.filter_map(moved).map(|it| it.bug).collect())
