@@ -4,7 +4,7 @@ Ids: core-361. Fixed.
 
 It was found while looking for the cause of [core-360](wait-ignores-ordinary-hosts.md).
 
-**How it showed.** Every member lost its disk at once, long after the last detection, and the audit found no evidence for some entries. The threat model allows that only for the last few seconds.
+**How it showed.** Every member lost its disk at once, long after the last detection, and the audit found no evidence for 5 of 320 entries. With the fix it found all. The threat model allows that only for the last few seconds.
 
 **Cause.** A signature's six replicas are drawn from all founders, members included, and one may be drawn twice. With eight hosts and four seats, all six are members for one signature in 64. Founders that have left are succeeded by archivists, who are members too until a rotation.
 
