@@ -193,7 +193,8 @@ fn enrolment_state(chain: &Chain, join: &Join) -> EnrolmentState {
     // a moment later, and not at all while the committee is paused.
     let token = fleet.tokens().get(join.applicant.token).filter(|it| wall_clock() < it.expires);
     let entry = Entry::Join(Box::new(join.clone()));
-    match token.ok_or(Rejection::NoSuchToken).and_then(|_| chain.admits(&entry)) {
+    let version = if chain.allows_redraws() { join.applicant.check_version() } else { Ok(()) };
+    match version.and(token.ok_or(Rejection::NoSuchToken)).and_then(|_| chain.admits(&entry)) {
         Ok(()) => EnrolmentState::Pending,
         Err(why) => EnrolmentState::Refused(why.to_string()),
     }

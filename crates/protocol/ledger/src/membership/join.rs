@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, HostRecord, LinkKey, LogIndex, PublicKey, Seal, Time};
+use crate::{HostId, HostRecord, LinkKey, LogIndex, PublicKey, Rejection, Seal, Time};
 
 /// The public half of a join token, with the limits on its use.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub struct Applicant {
     pub address: SocketAddr,
     /// For a move, an entry that the host knew the log to have. The request is void once the host's
     /// record has changed at a later entry, so nobody can undo that change by repeating it.
+    /// For a new host it is [`Applicant::NEW_HOST`].
     pub seen: LogIndex,
     /// For a move, the latest `seen` of the host's abandoned requests for other addresses. The record
     /// must change at a later entry, which makes those void, even if the address stays as it is.
@@ -41,6 +42,19 @@ pub struct Applicant {
 }
 
 impl Applicant {
+    /// No rule of the log reads this. 0.2.0 gives 0 in its place.
+    pub const NEW_HOST: LogIndex = LogIndex(1);
+
+    /// For a fleet that 0.2.0 cannot follow. Its host would be enrolled, and could then never start.
+    pub fn check_version(&self) -> Result<(), Rejection> {
+        match self.host.is_none() && self.seen < Self::NEW_HOST {
+            true => Err(Rejection::Inadmissible(
+                "this fleet needs Cordon 0.3.0 or later; upgrade this host, and run this again",
+            )),
+            false => Ok(()),
+        }
+    }
+
     pub fn record(&self, datacenter: u8, eligible: bool) -> HostRecord {
         let Self { identity, link, first_term, address, .. } = *self;
         HostRecord::new(identity, link, first_term, address, datacenter, eligible)

@@ -86,6 +86,7 @@ impl Founders {
             return Ok(position);
         }
         ensure!(Ed25519.verify(&join.claims(self.scope)), Rejection::BadSeal);
+        new.check_version()?;
         check_host_name(&new.name)?;
         check_address(new.address, Some(self.address))?;
         let clashes = |old: &Applicant| {

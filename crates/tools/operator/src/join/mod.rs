@@ -308,7 +308,7 @@ impl Options {
             link: identity.link().public(),
             first_term: PublicKey(card.first_term),
             address: self.address,
-            seen: moving.map(|it| it.seen).unwrap_or_default(),
+            seen: moving.map_or(Applicant::NEW_HOST, |it| it.seen),
             supersedes: moving.and_then(|it| it.supersedes),
         };
         Ok(Join::new(applicant, token.trust.scope(), &token.key(), &identity.signing()))
