@@ -1,6 +1,6 @@
 # An import drops what followed an `allow`, if the export's service was enrolled again
 
-Ids: tools-421. Open.
+Ids: tools-421. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,6 +8,6 @@ Ids: tools-421. Open.
 
 **Cause.** `give` in `lost_end.rs` asks the export's last state for the standing of the bug that the `allow` named. That name is on a retired build, so it has none.
 
-**Untried.** Follow the name through the second enrolment's links, to the export's present build.
+**Fix.** The import [follows each bug by its evidence](../decisions/one-name-for-a-bug.md), and takes its standing from the last enrolment that had it.
 
-**Test.** [`allowed_before_a_lost_enrolment.py`](../../testing/known-bugs/cases/upgrades/allowed_before_a_lost_enrolment.py), an expected failure.
+**Test.** [`allowed_before_a_lost_enrolment.py`](../../testing/known-bugs/cases/upgrades/allowed_before_a_lost_enrolment.py).

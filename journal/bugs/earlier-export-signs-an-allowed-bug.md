@@ -1,6 +1,6 @@
 # An earlier export brings back a signature that a later one had lifted
 
-Ids: tools-420. Open.
+Ids: tools-420. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,6 +8,6 @@ Ids: tools-420. Open.
 
 **Cause.** An export whose words all have receipts still brings every bug that this log lacks. A bug that was allowed leaves nothing in this log.
 
-**Untried.** Treat an export's signature as outdated if the log has the link for its entry, as `all_decisions` does for a revocation.
+**Fix.** An import links every entry that a bug had before an `allow`, on any build and before any retirement. A signature with such a link is outdated, as a revocation already was.
 
-**Test.** [`earlier_export_signs_an_allowed_bug.py`](../../testing/known-bugs/cases/upgrades/earlier_export_signs_an_allowed_bug.py), an expected failure.
+**Test.** [`earlier_export_signs_an_allowed_bug.py`](../../testing/known-bugs/cases/upgrades/earlier_export_signs_an_allowed_bug.py).

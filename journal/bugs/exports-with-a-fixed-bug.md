@@ -1,6 +1,6 @@
 # Exports have no order for a fleet whose build has fixed one of their bugs
 
-Ids: tools-322. Open.
+Ids: tools-322. Fixed.
 
 **Found by** an independent test of the [receipts for imports](../decisions/receipts-for-imports.md).
 
@@ -8,6 +8,8 @@ Ids: tools-322. Open.
 
 **Cause.** An import that exits with 1 leaves no receipt. So [tools-284](earlier-export-observes-again.md) and [tools-285](later-export-loses-to-an-earlier.md) remain for such a fleet.
 
-**What would fix it.** Leave a receipt if all that was left out is signatures whose exploits trip nothing. A revocation that was left out must still prevent one, or a third fleet would take it for superseded. That was not built.
+**Fix.** An import now leaves a receipt if all that it left out is entries whose exploits trip nothing. A word on such a bug gets a note of another kind. It is therefore still given once a build with that bug is enrolled, and a third fleet does not take the export's revocations for superseded.
 
-**Test.** [`exports_with_a_fixed_bug.py`](../../testing/known-bugs/cases/upgrades/exports_with_a_fixed_bug.py), an expected failure.
+**Cost.** Such an import takes one more entry, and so one more approval.
+
+**Test.** [`exports_with_a_fixed_bug.py`](../../testing/known-bugs/cases/upgrades/exports_with_a_fixed_bug.py).

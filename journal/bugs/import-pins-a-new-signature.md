@@ -1,6 +1,6 @@
 # After an import, a signature that was new no longer follows `observe --new`
 
-Ids: tools-422. Open.
+Ids: tools-422. Partly fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -10,6 +10,8 @@ It can also go the other way. If the older signature had itself been new in an e
 
 **Cause.** Such an entry cannot count as new here, so `Observing::carry` and `give` name its observers. That command then passes for an operator's word on the one signature.
 
-**Untried.** Revoke and allow the older entry, and hand the bug in after `observe --new`.
+**Fix.** If the export has revoked and allowed the bug since the logs agreed, the import does so too, and hands it in after `observe --new`. It first checks that the evidence works here. Hosts that do not observe the bug pass it until then, as they did in the export's fleet.
+
+**What is left.** A fleet that detects the bug before its first import still names its observers. A `revoke` and an `allow` that no operator gave would there outweigh a later export. That was not built.
 
 **Test.** [`import_pins_a_new_signature.py`](../../testing/known-bugs/cases/upgrades/import_pins_a_new_signature.py), an expected failure.

@@ -1,6 +1,6 @@
 # A later export loses to an earlier one if this fleet's build renames the bug
 
-Ids: tools-321. Open.
+Ids: tools-321. Fixed.
 
 **Found by** an independent test of the [receipts for imports](../decisions/receipts-for-imports.md).
 
@@ -8,6 +8,8 @@ Ids: tools-321. Open.
 
 **Cause.** A later word goes by its bug's first name in the export, in `bug_here` and `words`. This log has the bug only under its own build's name.
 
-**What would fix it.** Replay the export's evidence first, and give each word under the name that it trips here. That was not built.
+**Fix.** The import first [follows each bug by its evidence](../decisions/one-name-for-a-bug.md), and weighs the words of both logs under the name that it has here.
 
-**Test.** [`later_export_of_a_renamed_bug.py`](../../testing/known-bugs/cases/upgrades/later_export_of_a_renamed_bug.py), an expected failure.
+**Cost.** Such an import replays the evidence twice.
+
+**Test.** [`later_export_of_a_renamed_bug.py`](../../testing/known-bugs/cases/upgrades/later_export_of_a_renamed_bug.py).

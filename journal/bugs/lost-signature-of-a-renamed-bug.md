@@ -1,6 +1,6 @@
 # A lost signature that followed an `allow` cannot be imported on a build that renames its bug
 
-Ids: tools-424. Open.
+Ids: tools-424. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,6 +8,6 @@ Ids: tools-424. Open.
 
 **Cause.** `prove_here` looks for the export's own name for the bug, which no enrolled build has.
 
-**Untried.** Follow the evidence to its name on each build, as the rest of the import does.
+**Fix.** The import [follows each bug by its evidence](../decisions/one-name-for-a-bug.md), and hands it in under the name that it trips here. `prove_here` is gone.
 
-**Test.** [`lost_signature_of_a_renamed_bug.py`](../../testing/known-bugs/cases/upgrades/lost_signature_of_a_renamed_bug.py), an expected failure.
+**Test.** [`lost_signature_of_a_renamed_bug.py`](../../testing/known-bugs/cases/upgrades/lost_signature_of_a_renamed_bug.py).

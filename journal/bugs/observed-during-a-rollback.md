@@ -1,6 +1,6 @@
 # A rollback undoes an `observe off` that is given while it runs
 
-Ids: tools-423. Open.
+Ids: tools-423. Fixed.
 
 **Found by** an independent test of the operator's tools, in which two operators gave commands at one moment.
 
@@ -8,6 +8,6 @@ Ids: tools-423. Open.
 
 **Cause.** No move ties the two names, so `complete` gives the old name its observers by a command. It reads them before `await_modules`, and never again.
 
-**Untried.** Plan the observers again after each wait.
+**Fix.** The observers are planned again after the wait. From then on they are in the log by name, and `observe --entry` also changes those of a name that has yet to be signed. Only the first part has a test.
 
-**Test.** [`observed_during_a_rollback.py`](../../testing/known-bugs/cases/upgrades/observed_during_a_rollback.py), an expected failure.
+**Test.** [`observed_during_a_rollback.py`](../../testing/known-bugs/cases/upgrades/observed_during_a_rollback.py).

@@ -30,5 +30,5 @@ A *word* is a `revoke`, an `allow` or an `observe` of any kind.
 
 ## Costs and limits
 
-An import of a service with any word takes one more entry, and so one more approval. An import that exits with 1 for a service leaves no receipt, so that it can be completed. Nor did an import by 0.2.0.
-A later export's word reaches a bug only under a name that both logs know.
+An import of a service with any word takes one more entry, and so one more approval. An import that exits with 1 for a service leaves no receipt, so that it can be completed, unless it only [lacks some bugs](../bugs/exports-with-a-fixed-bug.md). Nor did an import by 0.2.0.
+An export with no word leaves none either. A later one's `revoke` and `allow` of a bug then leave its signature in force, as the next detection would.

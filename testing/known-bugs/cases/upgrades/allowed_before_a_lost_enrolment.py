@@ -3,7 +3,7 @@
 Trigger: two bugs are revoked and allowed. Both are then signed, one is revoked again, and the service is retired and
 enrolled. Those entries are lost and imported. Another fleet imports the exports from before them, and then the latest.
 Control: a lost end with no second enrolment brings both back, and so does the latest export alone.
-Expected failure: each import exits with 0. The one bug's exploit passes, and the other bug can be signed.
+Before the fix: each import exits with 0. The one bug's exploit passes, and the other bug can be signed.
 """
 
 import shutil
@@ -11,7 +11,7 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
@@ -44,7 +44,7 @@ def after_a_lost_end(service, is_enrolled_again):
     return standing(fleet, latest)
 
 
-@open_bug("tools-421")
+@fixed_bug("tools-421")
 def case():
     service = toy(bugs=4)
     assert all(after_a_lost_end(service, False))

@@ -2,18 +2,18 @@
 
 Trigger: the first export has a bug observed. In the second it was revoked, allowed and signed again.
 Control: a fleet with one operator blocks the exploit after both imports.
-Expected failure: with two operators both imports succeed, and the exploit passes.
+Before the fix: with two operators both imports succeed, and the exploit passes.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign, with_approvals
 
 A = overrun("A")
 
 
-@open_bug("tools-325")
+@fixed_bug("tools-325")
 def case():
     lost = FoundedFleet(hosts=7, service=app(0))
     entry = sign(lost, A)

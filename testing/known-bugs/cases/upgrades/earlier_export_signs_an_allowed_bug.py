@@ -2,16 +2,16 @@
 
 Trigger: a bug is signed and observed, and then revoked and allowed. The later export is imported first.
 Control: in the other order the bug has no signature, and its next detection is blocked.
-Expected failure: both imports exit with 0. The bug is signed and only observed, so no detection gets it blocked.
+Before the fix: both imports exit with 0. The bug is signed and only observed, so no detection gets it blocked.
 """
 
 from rig.fleet import FoundedFleet
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-420")
+@fixed_bug("tools-420")
 def case():
     lost = FoundedFleet(hosts=7, service=toy(bugs=4))
     entry = sign(lost, bug(1))

@@ -2,13 +2,13 @@
 
 Trigger: the earlier export has a bug observed, and the later enforces it. Both have a bug that this fleet lacks.
 Control: a fleet that imports only the later export blocks the first bug. Each import exits with 1, for the other bug.
-Expected failure: after both imports, in either order, the first bug's exploit passes.
+Before the fix: after both imports, in either order, the first bug's exploit passes.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.servers import command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import FUNCTION, overrun, sign
 
 A, B = map(overrun, "AB")
@@ -24,7 +24,7 @@ def build(**sizes):
     return folder.rename(folder.with_name(f"app{sizes['B']}"))
 
 
-@open_bug("tools-322")
+@fixed_bug("tools-322")
 def case():
     old, new = build(A=16, B=16), build(A=16, B=4096)
     lost = FoundedFleet(hosts=7, service=old)

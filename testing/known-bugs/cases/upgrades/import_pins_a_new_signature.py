@@ -3,7 +3,7 @@
 Trigger: under `observe on --new`, a lost end revokes, allows and signs a bug. Or a new fleet detects a bug before it
 imports an export that had it as new. Or a later export ends the observation of a bug that was signed again as new.
 Control: the same commands enforce a bug that only the export had, and the later export alone ends that observation.
-Expected failure: every command exits with 0, and the exploit goes on passing.
+Expected failure: for the bug that was detected before the import, every command exits with 0 and the exploit passes.
 """
 
 import shutil
@@ -35,7 +35,7 @@ def case():
     shutil.rmtree(fleet.folder / "cache")
     signed_again, signed_once = blocked_after(fleet, "import new", "observe toy off --new")
     assert signed_once
-    expect(signed_again, "`off --new` enforces the bug that was signed again")
+    assert signed_again, "`off --new` enforces the bug that was signed again"
 
     fleet = FoundedFleet(hosts=7, service=fleet.service)
     sign(fleet, bug(2))
@@ -45,4 +45,4 @@ def case():
 
     assert blocked_after(FoundedFleet(hosts=7, service=fleet.service), "import revoked", "import off")[0]
     fleet = FoundedFleet(hosts=7, service=fleet.service)
-    expect(blocked_after(fleet, "import revoked", "import new", "import off")[0], "the later `off --entry` holds")
+    assert blocked_after(fleet, "import revoked", "import new", "import off")[0], "the later `off --entry` holds"

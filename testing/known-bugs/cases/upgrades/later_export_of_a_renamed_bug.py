@@ -2,18 +2,18 @@
 
 Trigger: the first export has one bug revoked and one observed. The second, of the same fleet, enforces both.
 Control: a fleet that imports only the second blocks both exploits.
-Expected failure: after the first and then the second, which exits with 0, both exploits pass.
+Before the fix: after the first and then the second, which exits with 0, both exploits pass.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK, each
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign
 
 A, B = map(overrun, "AB")
 
 
-@open_bug("tools-321")
+@fixed_bug("tools-321")
 def case():
     old, new = each(lambda it: app(*it), [(0,), (1, "AB")])
     lost = FoundedFleet(hosts=7, service=old)

@@ -2,7 +2,7 @@
 
 Trigger: a bug is revoked and allowed, and then signed in a lost end. An upgrade follows, and `retire --older`.
 Control: the same import brings back a lost signature of another renamed bug.
-Expected failure: it exits with 1 and says that the export lacks a build or evidence, and the exploit passes.
+Before the fix: it exits with 1 and says that the export lacks a build or evidence, and the exploit passes.
 """
 
 import shutil
@@ -10,13 +10,13 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import each
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign, with_approvals
 
 A, B = map(overrun, "AB")
 
 
-@open_bug("tools-424")
+@fixed_bug("tools-424")
 def case():
     old, new = each(lambda it: app(*it), [(0,), (1, "AB")])
     fleet = FoundedFleet(hosts=7, service=old)

@@ -3,7 +3,7 @@
 Trigger: a renamed bug got an entry on each of two builds, and was revoked and allowed. It is signed again on the newer
 alone, and observed. The observation is ended while a rollback waits for a host that is slow to load the build.
 Control: the same command holds on the old build if it is given before the rollback.
-Expected failure: both commands exit with 0, and the old build only observes the bug.
+Before the fix: both commands exit with 0, and the old build only observes the bug.
 It runs alone because nothing shows that the rollback has begun its wait.
 """
 
@@ -11,13 +11,13 @@ import time
 
 from rig.fleet import FoundedFleet
 from rig.program import PATIENCE, each, spawn, wait_for
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign, with_approvals
 
 A = overrun("A")
 
 
-@open_bug("tools-423", alone=True)
+@fixed_bug("tools-423", alone=True)
 def case():
     old, new = each(lambda it: app(*it), [(0,), (1, "A")])
 

@@ -110,7 +110,7 @@ pub(crate) fn import(
         services.push((name, then));
     }
     let lost_end::Missed { entries: missed, observers: partly_observed } =
-        lost_end::give_again(session, &export)?;
+        lost_end::give_again(session, &export, &earlier)?;
     let is_given_whole = missed.is_empty() && partly_observed.is_empty();
     let not_enrolled = left_out::services(session.history(), &export.history);
     let doubtful = missed.len() + partly_observed.len() + not_restored.len() + not_enrolled.len();
@@ -139,22 +139,27 @@ pub(crate) fn import(
             reports.push(build.import(session, (&export, &earlier), &observing)?);
         }
         Hold::Import.end(session, name)?;
-        imported
+        let fixed = imported
             .add(reports, |it| lost_end::is_signed_here(&export, it, session.chain().services()));
         if observing.is_partial() {
             imported.doubtful += 1;
             imported.partly_observed.push(name.into());
         }
-        if is_given_whole && imported.doubtful == doubts {
-            receipts::give(session, &export.history, name)?;
+        if is_given_whole && imported.doubtful == doubts + fixed.len() {
+            receipts::give(session, &export.history, name, &fixed)?;
         }
     }
     Ok(imported)
 }
 
 impl Imported {
-    /// Adds the reports for all the builds of one service. An entry that `is_here` already needs no exploit.
-    fn add(&mut self, mut reports: Vec<Report>, is_here: impl Fn(LogIndex) -> bool) {
+    /// Adds the reports for all the builds of one service. An entry that `is_here` already needs no exploit. Returns
+    /// the others whose exploits trip nothing.
+    fn add(
+        &mut self,
+        mut reports: Vec<Report>,
+        is_here: impl Fn(LogIndex) -> bool,
+    ) -> BTreeSet<LogIndex> {
         reports.retain(|it| it.imported.is_some());
         let mut all = Vec::from_iter(reports.iter_mut().filter_map(|it| it.imported.as_mut()));
         let fixed = all.iter().map(|it| BTreeSet::from_iter(it.fixed.iter().copied()));
@@ -168,6 +173,7 @@ impl Imported {
         self.signatures += BTreeSet::from_iter(all.iter().flat_map(|it| &it.carried)).len();
         self.doubtful += BTreeSet::from_iter(all.iter().flat_map(|it| it.doubtful.keys())).len();
         self.services.extend(reports);
+        lost
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reads from a log where each of a service's bugs stands: in force, observed, revoked or allowed again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
     BugId, BuildId, Command, Digest, LogIndex, Moved, Observers, Ruling, Services, Signature,
@@ -36,7 +36,7 @@ pub(super) struct Decision {
     pub revoked_names: Vec<BugId>,
     /// Who only observed the signature, if that is to be carried over.
     pub observation: Option<Observation>,
-    /// For an export's bug that is not revoked, its earlier revocations, which were undone. See [`foreign`].
+    /// For an export's bug that is not revoked, its earlier entries, which were revoked and allowed. See [`foreign`].
     pub undone: Vec<LogIndex>,
 }
 
@@ -48,7 +48,7 @@ pub(super) struct Observation {
 }
 
 impl Observation {
-    fn of(services: &Services, signature: Signature) -> Self {
+    pub fn of(services: &Services, signature: Signature) -> Self {
         let observers = observers_in(services, signature);
         let new = services.observations(signature.build).and_then(|it| it.new.as_ref());
         let follows_new =
@@ -85,8 +85,8 @@ impl Decision {
 pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<Decision> {
     let (now, mut all) = (log.chain.services(), Vec::new());
     let active = now.get(service).map(|it| it.active);
-    let allowed = Vec::from_iter(log.commands().filter_map(|it| match *it.1 {
-        Command::Allow(entry) if is_export => Some((log.signature_at(entry)?, foreign(log, entry))),
+    let allowed = Vec::from_iter(log.commands().filter_map(|(ref at, command)| match *command {
+        Command::Allow(entry) if is_export => Some((log.signature_at(entry)?, entry, *at)),
         _ => None,
     }));
     let decision = |ruling: Ruling, is_undone: bool| {
@@ -107,14 +107,24 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
             _ => is_pending,
         };
         let names = (ruling.is_revoked && !is_undone).then(|| then.names_of(signature));
+        let era = then.sharing(build).next().map_or(build, |it| it.0);
         let is_kin = |it: Signature| {
             log.service_name(it.build) == Some(service)
                 && then.first_name(it) == then.first_name(signature)
         };
         let undone = allowed.iter().filter(|it| (is_undone || !ruling.is_revoked) && is_kin(it.0));
+        let undone = undone.flat_map(|&(named, entry, at)| {
+            // An earlier export may have the bug by another entry, of another build or from before a retirement.
+            let linked = then.names_of(named).into_iter();
+            let linked = linked.filter_map(|to| Moved { from: named.bug, to }.linked_entry());
+            let is_retired = |it: &LogIndex| log.signature_at(*it).is_some_and(|it| it.build < era);
+            let kin = then.kin(named).into_iter().map(|it| it.1).filter(move |&it| it < at);
+            let linked = Vec::from_iter(linked.filter(|it| *it < at && is_retired(it)));
+            kin.chain(linked).chain([entry])
+        });
         Decision {
-            undone: undone.map(|it| it.1).collect(),
-            era: then.sharing(build).next().map_or(build, |it| it.0),
+            undone: BTreeSet::from_iter(undone).into_iter().map(|it| foreign(log, it)).collect(),
+            era,
             revoked_names: names.unwrap_or_default(),
             is_undone,
             is_pending,
@@ -153,13 +163,21 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
 pub(super) const RECEIPTS: u64 = 1 << 51;
 const FOREIGN: u64 = 2 * RECEIPTS;
 
-/// The number by which another fleet links an `entry` of `log`. An import links each revocation that was undone, so that
-/// an earlier export of that log cannot bring it back.
+/// The number by which another fleet links an `entry` of `log`. An import links each entry that was revoked and allowed,
+/// so that an earlier export of that log brings back neither the signature nor the revocation.
 pub(super) fn foreign(log: &History, entry: LogIndex) -> LogIndex {
     foreign_number(Digest::of(
         "cordon foreign entry",
         &(log.chain.fleet().id(), entry, log.signature_at(entry)),
     ))
+}
+
+/// Whether `log` has imported a later export than `theirs`, in which `entry` was revoked and allowed.
+pub(super) fn was_undone(log: &History, theirs: &History, entry: LogIndex) -> bool {
+    let now = log.chain.services();
+    let service = theirs.signature_at(entry).and_then(|it| now.get(theirs.service_name(it.build)?));
+    let bug = Moved::link(BugId::default(), foreign(theirs, entry)).to;
+    service.is_some_and(|it| now.knows(Signature { build: it.active, bug }))
 }
 
 pub(super) fn foreign_number(digest: Digest) -> LogIndex {

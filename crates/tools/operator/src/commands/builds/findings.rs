@@ -11,7 +11,7 @@ use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
-use super::decisions::{Decision, Observation, Origin, decisions, foreign};
+use super::decisions::{Decision, Observation, Origin, decisions, was_undone};
 use super::lost_end::follows_retirements;
 use super::observing::translate;
 use super::receipts::Receipt;
@@ -358,16 +358,11 @@ fn all_decisions(session: &Session, module: &Module, export: Option<&OpenExport>
         |it: &Decision| Some(&session.chain().services().build(it.key().1.build)?.module);
     all.retain(|it| it.origin != Origin::Shared || module_of(it) != Some(module));
     let Some(OpenExport { history, .. }) = export else { return all };
-    let services = session.chain().services();
-    let active = services.get(&module.name).map(|it| it.active);
     let is_superseded =
         Receipt::find(session.history(), history, &module.name).is_some_and(Receipt::is_superseded);
     for mut it in decisions(history, &module.name, true) {
-        let bug = Moved::link(it.ruling.signature.bug, foreign(history, it.ruling.entry)).to;
-        // A later export has undone this revocation.
-        let is_outdated = it.ruling.is_revoked
-            && (is_superseded
-                || active.is_some_and(|build| services.knows(Signature { build, bug })));
+        let is_outdated = (it.ruling.is_revoked && is_superseded)
+            || was_undone(session.history(), history, it.ruling.entry);
         it.is_pending &= !is_outdated;
         it.is_undone |= is_outdated;
         all.push(it);

@@ -9,23 +9,44 @@ use anyhow::Result;
 use cordon_ledger::{BugId, BuildId, LogIndex, Services, Signature, SignatureState};
 
 use super::findings::Findings;
+use crate::client::evidence::load_program;
 use crate::client::session::Session;
 
 /// There are several if an upgrade of 0.1.0 has split the bug.
 pub(super) fn latest_entries(session: &mut Session, index: LogIndex) -> Result<BTreeSet<LogIndex>> {
     let services = session.chain().shared_services();
-    // A bar stands for the entry that its bug has had since, or else for that of its name on the present builds.
-    let is_command = session.history().entry(index).is_some_and(|it| it.1.command().is_some());
-    let barred = session.history().signature_at(index).filter(|_| is_command);
-    let stand_in = barred.and_then(|it| {
-        let build = services.get(session.history().service_name(it.build)?)?.active;
-        services.ordered_at(it).or(services.ruling(Signature { build, ..it }).map(|it| it.entry))
-    });
+    // An entry stands for the one that its signature has had since. A bar may have none.
+    let stand_in = match session.history().signature_at(index) {
+        Some(it) => services.ordered_at(it).or_else(|| heir_of_bar(session, it, index)),
+        None => None,
+    };
     follow(&services, stand_in.unwrap_or(index), |signature, build| {
         let names = Findings::names_on(session, signature, build);
         let names = names.inspect_err(|error| eprintln!("warning: {error:#}")).unwrap_or_default();
         Ok(names.into_iter().filter(|it| it.1.is_same).map(|it| it.0).collect())
     })
+}
+
+/// The entry that rules on a barred bug on the present builds, if the log does not link it to the bar at `index`.
+fn heir_of_bar(session: &mut Session, barred: Signature, index: LogIndex) -> Option<LogIndex> {
+    let services = session.chain().shared_services();
+    let build = services.get(session.history().service_name(barred.build)?)?.active;
+    let then = session.history().before_retirement_of(barred.build);
+    let is_lost = then.is_some() && services.heirs(index).contains(&index);
+    let names = then.unwrap_or(&services).names_of(barred);
+    let ruling = |bug| Some(services.standing(Signature { build, bug })?.entry);
+    let by_name = ruling(barred.bug);
+    if by_name.is_some() || !is_lost {
+        return by_name;
+    }
+    // No link leads to a bug that was allowed before a retirement. A bar has no evidence, so another's must lead to it.
+    load_program(session, barred.build).ok()?;
+    let mut rulings = services.rulings(build).into_values();
+    let heir = rulings.find(|it| {
+        let found = Findings::names_on(session, it.signature, barred.build).unwrap_or_default();
+        found.iter().any(|(bug, it)| it.is_same && names.contains(bug))
+    });
+    heir.map(|it| it.entry)
 }
 
 /// `names_on` gives the names that a signature's bug has on another build.

@@ -11,6 +11,7 @@ pub mod hold;
 pub mod left_out;
 pub mod lost_changes;
 pub mod lost_end;
+mod namesakes;
 mod notes;
 pub mod observing;
 mod plan;
@@ -220,18 +221,24 @@ impl NativeBuild {
         observing: &Observing,
     ) -> Result<Report> {
         session.catch_up();
-        let (mut plan, build) = (self.revoke_outweighed(session, export)?, self.id(session)?);
-        let (enforced, observed) = plan.take_exploits(build);
-        let Plan { moved, revoked, observers, mut links, report, .. } = plan;
+        let (plan, build) = (self.revoke_outweighed(session, export)?, self.id(session)?);
+        let Plan { moved, revoked, exploits, mut observers, mut links, report, .. } = plan;
         moved.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         for (bug, evidence) in revoked {
             standing::revoke(session, Signature { build, bug }, None, &evidence)?;
         }
         // A move does nothing if a detector has just got its new name signed.
-        self.revoke_outweighed(session, export)?;
-        if std::mem::take(&mut self.is_spreading) || enforced.len() + observed.len() > 0 {
+        let mut plan = self.revoke_outweighed(session, export)?;
+        if std::mem::take(&mut self.is_spreading) || !exploits.is_empty() {
             await_modules(session);
+            // Another operator may have changed a bug's observers during that wait.
+            session.catch_up();
+            plan = self.plan(session, export)?;
         }
+        plan.observers.retain(|bug, _| observers.contains_key(bug) || exploits.contains_key(bug));
+        observers.append(&mut plan.observers);
+        (plan.exploits, plan.observers) = (exploits, observers);
+        let ((enforced, observed), observers) = (plan.take_exploits(build), plan.observers);
         observing.carry(session, build, &observers)?;
         exploits::submit(session, enforced, &self.findings.new)?;
         observing.carry(session, build, &observers)?;

@@ -162,7 +162,7 @@ pub(super) fn observers_of_new(log: &History, service: &str) -> Observers {
 }
 
 /// The commands since the service was last retired.
-fn since_enrolment<'a>(
+pub(super) fn since_enrolment<'a>(
     log: &'a History,
     service: &str,
 ) -> impl Iterator<Item = (LogIndex, &'a Command)> {

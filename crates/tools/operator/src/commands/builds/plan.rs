@@ -94,18 +94,22 @@ impl Planner<'_> {
         let sure = |it: &Finding| {
             Vec::from_iter(it.names.iter().filter(|it| it.1.is_same).map(|it| *it.0))
         };
-        let (mut named, mut kept) = (BTreeSet::new(), BTreeSet::new());
+        let (mut named, mut kept) = (BTreeMap::new(), BTreeSet::new());
         for (it, finding) in decisions.iter().filter(|it| it.0.origin != Origin::Shared) {
             let mut names = sure(finding);
             let is_elsewhere = names.is_empty();
-            names.retain(|&bug| named.insert(bug));
+            // What an export had before a retirement does not stand against what it has had since.
+            let is_level = |bug| {
+                named.get(bug).is_none_or(|&(origin, era)| origin != it.origin || era == it.era)
+            };
+            let is_exported = it.origin == Origin::Export && names.iter().any(is_level);
+            names.retain(|bug| !named.contains_key(bug));
+            named.extend(names.iter().map(|&bug| (bug, (it.origin, it.era))));
             if it.is_pending && !it.is_undone {
                 self.pending.extend(names.iter().map(|&bug| (bug, it.ruling.is_revoked)));
             }
-            if !it.ruling.is_revoked
-                && (is_elsewhere || !names.is_empty() || it.origin == Origin::Export)
-            {
-                let own = Some(it.ruling.signature.bug).filter(|it| !named.contains(it));
+            if !it.ruling.is_revoked && (is_elsewhere || !names.is_empty() || is_exported) {
+                let own = Some(it.ruling.signature.bug).filter(|it| !named.contains_key(it));
                 kept.extend(names.into_iter().chain(own).map(|it| self.first_name(it)));
             }
         }
@@ -113,7 +117,7 @@ impl Planner<'_> {
         if revoked.is_empty() {
             return;
         }
-        let is_covered = |bug: &BugId| match named.contains(bug) {
+        let is_covered = |bug: &BugId| match named.contains_key(bug) {
             true => self.pending.get(bug) == Some(&true),
             false => revoked.iter().any(|&it| BugName::id_covers(it, *bug)),
         };

@@ -13,6 +13,7 @@ use cordon_native::BugName;
 
 use super::findings::{Findings, Name};
 use super::heirs::latest_entries;
+use super::observing::since_enrolment;
 use crate::client::evidence::{load_program, read_module};
 use crate::client::history::History;
 use crate::client::session::Session;
@@ -116,7 +117,7 @@ impl Standing {
                 let given = match session.chain().services().standing(other) {
                     _ if *self == Self::Revoked => revoke(session, other, Some(own), &evidence)?,
                     Some(ruling) => self.give_one(session, ruling.entry)?,
-                    None => None,
+                    None => self.give_ahead(session, other)?,
                 };
                 given.map_or(Ok(()), |it| saved(session, it))?;
             }
@@ -136,6 +137,19 @@ impl Standing {
     ) -> Result<Option<LogIndex>> {
         let is_needed = self.changes(session.chain().services(), entry);
         is_needed.then(|| submit_command(session, self.command(entry))).transpose()
+    }
+
+    /// An upgrade that is under way may have named the observers of a signature that it has yet to hand in.
+    fn give_ahead(&self, session: &mut Session, signature: Signature) -> Result<Option<LogIndex>> {
+        let services = session.chain().services();
+        let is_named = services.named_observers(signature).is_some();
+        match self {
+            Self::Observed(it) if is_named && services.live_build(signature.build).is_some() => {
+                let command = Command::ObserveBug { signature, observers: it.clone() };
+                submit_command(session, command).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// The names of the bug of `own` that the log has not linked to it, each with its evidence. `failure` is set if an
@@ -166,7 +180,15 @@ impl Standing {
             let bars = services.bars().map(|it| it.signature);
             let bars = bars.filter(|it| *self == Self::Allowed && it.build == build);
             let candidates = Vec::from_iter(entries.chain(bars).filter(|&it| !is_own(it)));
-            let may_be_signed = *self == Self::Revoked && services.live_build(build).is_some();
+            let mut named = services.observations(build).into_iter().flat_map(|it| it.bugs.keys());
+            let may_be_signed = services.live_build(build).is_some()
+                && match self {
+                    Self::Revoked => true,
+                    Self::Allowed => false,
+                    Self::Observed(_) => {
+                        named.any(|&bug| services.standing(Signature { build, bug }).is_none())
+                    }
+                };
             let mut search = || {
                 let Some(source) = source else {
                     // A bar has no evidence, so the others' must lead to it.
@@ -220,8 +242,10 @@ fn with_twins(session: &Session, entry: LogIndex) -> Vec<LogIndex> {
     let is_twin = |other: Signature| {
         let (first, its_first) = (services.first_name(own), services.first_name(other));
         first != its_first
-            && BugName::id_covers(first, its_first)
             && services.names_of(own).into_iter().any(|it| BugName::id_covers(it, other.bug))
+            && (BugName::id_covers(first, its_first)
+                || had_moved_to(session.history(), own, other)
+                || had_moved_to(session.history(), other, own))
     };
     for (build, state) in services.sharing(own.build) {
         let all = state.ordered.iter().chain(state.revoked.iter());
@@ -231,6 +255,25 @@ fn with_twins(session: &Session, entry: LogIndex) -> Vec<LogIndex> {
     let bars = services.bars().filter(|it| is_shared(it.signature) && is_twin(it.signature));
     entries.extend(bars.map(|it| it.entry));
     entries
+}
+
+/// Whether `elder` had moved to a name that covers the first name of `younger`, before the log had that.
+fn had_moved_to(log: &History, elder: Signature, younger: Signature) -> bool {
+    let (services, Some(service)) = (log.chain.services(), log.service_name(elder.build)) else {
+        return false;
+    };
+    let (names, first) = (services.names_of(elder), services.first_name(younger));
+    let covers = |it: &Moved| names.contains(&it.to) && BugName::id_covers(it.to, first);
+    let moved = since_enrolment(log, service).find(|it| {
+        matches!(it.1, Command::AddBuild { module, moved, .. }
+            if module.name == service && moved.iter().any(covers))
+    });
+    let is_younger = |it: Signature| {
+        it.bug == first && services.sharing(elder.build).any(|shared| shared.0 == it.build)
+    };
+    moved.is_some_and(|(at, _)| {
+        !(1..at.0).filter_map(|it| log.signature_at(LogIndex(it))).any(is_younger)
+    })
 }
 
 /// Has this name revoked, whatever the log says of it, and returns the entry that did so. `kin` is a name of the same
