@@ -404,12 +404,22 @@ private:
         }
         if (!effects.keepsState) return;
         before(&call);
+        if (StringRef name = call.getCalledFunction()->getName(); name.contains("printf") || name.contains("syslog")) logCounts(call);
         // OpenSSL's state is never logged, even if it is compiled into the program.
         const bool isTls = effects.name.starts_with("SSL_") || effects.name.starts_with("ERR_");
         Value *callee = isTls ? Constant::getNullValue(builder.getPtrTy()) : call.getCalledOperand();
         callRuntime(builder, "pause_for", {callee});
         before(call.getNextNode());
         callRuntime(builder, "unpause_for", {callee});
+    }
+
+    // A line's format comes just before its variable arguments, or their list.
+    void logCounts(CallBase &call) {
+        const FunctionType &type = *call.getFunctionType();
+        const int format = int(type.getNumParams()) - (type.isVarArg() ? 1 : 2);
+        if (format < 0 || !type.getParamType(format)->isPointerTy()) return commit();
+        const SmallVector<Value *> passed(drop_begin(call.args(), format));
+        type.isVarArg() ? callRuntime(builder, "save_line_counts", passed, 1) : callRuntime(builder, "save_counts", passed);
     }
 
     void logFreeing(CallBase &call) {

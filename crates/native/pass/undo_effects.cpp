@@ -58,14 +58,13 @@ const Row Rows[] = {
     {{Effect::ReadsInput}, "fgets_unlocked:pip fread_unlocked:pllp __fread_unlocked_chk:plllp"},
     {{Effect::StandIn},
      "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi SSL_write_ex:pplp open:pi openat:ipi close:i shutdown:ii "
-     "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
+     "setsockopt:iiipi pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
      "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p fopen:pp fclose:p fseek:pli "
      "pthread_mutex_timedlock:pp pthread_mutex_clocklock:pip pthread_rwlock_tryrdlock:p pthread_rwlock_trywrlock:p "
      "pthread_rwlock_timedrdlock:pp pthread_rwlock_timedwrlock:pp pthread_rwlock_clockrdlock:pip pthread_rwlock_clockwrlock:pip"},
     {{Effect::Helper, NoArgument, NoArgument, false, "next_job"}, "swapcontext setcontext mq_receive mq_timedreceive msgrcv"},
     {{Effect::Helper, NoArgument, NoArgument, false, "sleep"}, "sleep usleep nanosleep clock_nanosleep"},
     {{Effect::Helper, NoArgument, NoArgument, false, "control"}, "ioctl"},
-    {{Effect::Helper, NoArgument, NoArgument, false, "set_option"}, "setsockopt"},
     {{Effect::Helper, NoArgument, NoArgument, true, "print_error"}, "perror"},
     {{Effect::Helper, NoArgument, NoArgument, false, "looking"}, "access"},
     {{Effect::Helper, NoArgument, NoArgument, false, "seek"}, "lseek:ili"},

@@ -77,7 +77,7 @@ static bool may_join(int descriptor, int flags) {
     bool is_alone = !undo->is_handler_shared && !batch.count && !cordon_redo_is_unseen() &&
                     (undo->redo.stage == REDO_IDLE || !first_run.count);
     if (undo->owner == descriptor ? is_alone : !__libc_single_threaded) return false;
-    if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || !is_live_client(descriptor) || !cordon_undo_wanted()) return false;
+    if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || !is_live_client(descriptor) || !cordon_undo_wanted() || cordon_has_foreign_reads) return false;
     if (cordon_descriptor(descriptor)->tls || cordon_descriptor(descriptor)->duplicated) return false;
     /* A peek at any other type of socket shows only the first message. */
     return (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read()) && cordon_is_stream(descriptor);

@@ -124,6 +124,8 @@ __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind
     } else if (!cordon_undo_begin()) {
         return FIRST_TIME;
     }
+    const uintptr_t watched = cordon_undo_log.inverted_top ? ~cordon_undo_log.inverted_top : 0;
+    if (kind == AT_ALLOCATION && undo->owned && undo->handler_top < watched) undo->handler_top = watched;
     undo->arming = current_arming;
     undo->repeatable = true;
     undo->resumption = FIRST_TIME;
@@ -150,6 +152,12 @@ void cordon_undo_leave(struct frame *frame) {
     if (undo->pauses) return; /* A signal handler may run on a stack of its own. */
     bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
     bool logged = expected && cordon_is_clone(frame->return_address);
+    if (expected && !logged && undo->owned && (uintptr_t)&frame->return_address < undo->handler_top) {
+        /* This is a callback, from a library that the handler has called. */
+        cordon_undo_commit();
+        cordon_undo_log.inverted_top = ~undo->handler_top;
+        return;
+    }
     if (!logged || cordon_ends_handler(frame)) {
         if (!logged || undo->checkpoint.kind != AT_READ || !undo->valid || undo->redo.replied) cordon_undo_commit();
         bool is_same_turn = logged && (undo->owned || undo->has_left_handler);

@@ -69,8 +69,15 @@ int cordon_logged_shutdown(int descriptor, int directions) {
     return shutdown(descriptor, directions);
 }
 
+/* A rewind drops the owner, and its options with it. But a search may clear that client. */
+int cordon_logged_setsockopt(int descriptor, int level, int name, const void *value, socklen_t bytes) {
+    if (cordon_redo_is_unseen()) return 0;
+    if (!is_owner(descriptor) || !has_role(descriptor, ROLE_CLIENT)) cordon_undo_commit();
+    return setsockopt(descriptor, level, name, value, bytes);
+}
+
 ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t offset) {
-    char *staged = cordon_staging(capacity);
+    char *staged = cordon_has_foreign_reads ? NULL : cordon_staging(capacity);
     if (!staged) cordon_undo_commit();
     cordon_undo.has_looked_outside = true;
     ssize_t length = pread(descriptor, staged ? staged : buffer, capacity, offset);
@@ -144,11 +151,6 @@ void cordon_undo_looking(void) { cordon_undo.has_looked_outside = true; }
 /* A rewind closes a file that the request has opened, and so forgets its position. */
 void cordon_undo_seek(int descriptor) {
     cordon_opened_since_checkpoint(descriptor) ? cordon_undo_looking() : cordon_undo_commit();
-}
-
-/* A rewind drops the owner, and its options with it. */
-void cordon_undo_set_option(int descriptor) {
-    if (!is_owner(descriptor) || !has_role(descriptor, ROLE_CLIENT)) cordon_undo_commit();
 }
 
 void cordon_undo_save_copy(char *to, const char *from) {
@@ -228,6 +230,13 @@ void cordon_undo_save_counts(const char *format, va_list arguments) {
         }
     }
     va_end(rest);
+}
+
+void cordon_undo_save_line_counts(const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    cordon_undo_save_counts(format, arguments);
+    va_end(arguments);
 }
 
 /* `to` is null if the text needs no entry. The trial run also makes those tables, so that no rewind frees them. */

@@ -88,7 +88,7 @@ static bool gathers_datagrams(int descriptor) {
 /* A read that would find nothing is not made, so that the last datagram keeps its checkpoint. A search's runs find the same. */
 static bool finds_no_datagram(int descriptor, int flags) {
     struct undo *undo = &cordon_undo;
-    if (flags & ~MSG_DONTWAIT || undo->is_handler_shared || !undo->redo.input_bytes) return false;
+    if (flags & ~MSG_DONTWAIT || undo->is_handler_shared || !undo->redo.input_bytes || cordon_has_foreign_reads) return false;
     undo->redo.reads++;
     if (undo->redo.stage == REDO_RUNNING) return undo->redo.has_drained;
     const int status = fcntl(descriptor, F_GETFL);

@@ -156,6 +156,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
     undo->has_replied = undo->has_heard_back_end = undo->has_awaited_owner = undo->is_owner_dropped = is_owner_inherited = false;
     undo->verdict = undo->redo.clears_inputs ? CLEARED : UNJUDGED;
     undo->owned_by_loop = is_loop(caller);
+    undo->handler_top = 0;
     undo->owner = descriptor;
     undo->owner_connection = source->connection;
     undo->owner_input_ns = cordon_serving.recorded_ns;

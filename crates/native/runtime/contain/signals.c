@@ -119,7 +119,7 @@ __attribute__((used)) static void on_signal(int number, siginfo_t *information, 
 
 static void on_unhandled(int number, siginfo_t *information, void *context) { deliver(NULL, number, information, context); }
 
-static bool is_function(sighandler_t given) { return given != SIG_DFL && given != SIG_IGN && given != SIG_ERR; }
+static bool is_function(sighandler_t given) { return given != SIG_DFL && given != SIG_IGN && given != SIG_ERR && given != SIG_HOLD; }
 
 static size_t entry_for(int number, handler given) {
     for (size_t entry = NSIG; entry < ENTRY_COUNT; entry++) {
@@ -159,13 +159,19 @@ WRAPPER int sigaction(int number, const struct sigaction *action, struct sigacti
     return result;
 }
 
-#define WRAP_SIGNAL(name)                                                                  \
-    WRAPPER sighandler_t name(int number, sighandler_t given) {                            \
+#define WRAP_SIGNAL(linkage, name)                                                         \
+    linkage sighandler_t name(int number, sighandler_t given) {                            \
         if (number <= 0 || number >= NSIG) return NEXT(name)(number, given);               \
         handler enclosed = handlers[number];                                               \
         sighandler_t previous = NEXT(name)(number, enclose(number, given));                \
         if (is_crash(number)) watch_crash(number);                                         \
         return reveal(previous, enclosed);                                                 \
     }
-WRAP_SIGNAL(signal)
-WRAP_SIGNAL(__sysv_signal)
+WRAP_SIGNAL(WRAPPER, signal)
+WRAP_SIGNAL(WRAPPER, __sysv_signal)
+WRAP_SIGNAL(WRAPPER, sysv_signal)
+WRAP_SIGNAL(WRAPPER, bsd_signal)
+WRAP_SIGNAL(WRAPPER, ssignal)
+/* A library may well have a variable of this name, which an exported function would replace. */
+#pragma clang diagnostic ignored "-Wdeprecated-declarations"
+WRAP_SIGNAL(__attribute__((weak, visibility("hidden"))), sigset)

@@ -1,12 +1,32 @@
 /* Input is first read into the runtime's own memory, so that the bytes which it displaces can be put back. A buffer's
  * stated capacity is no guide to which those are, and may even be larger than the buffer. */
+#include <dlfcn.h>
+#include <gnu/libc-version.h>
 #include <string.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include "descriptors.h"
 #include "logged_io.h"
+#include "next.h"
 
 enum { PINNED_BYTES_MAX = 256 << 10 };
+
+bool cordon_has_foreign_reads;
+
+static bool is_c_librarys(const void *function, void *next) {
+    extern const char runtime_start[] __asm__("__start_cordon_runtime"), runtime_end[] __asm__("__stop_cordon_runtime");
+    struct dl_find_object library, found;
+    if ((const char *)function < runtime_start || (const char *)function >= runtime_end) return false;
+    if (_dl_find_object((void *)NEXT(gnu_get_libc_version), &library) || _dl_find_object(next, &found)) return false;
+    return found.dlfo_map_start == library.dlfo_map_start;
+}
+#define IS_C_LIBRARYS(name) is_c_librarys((const void *)(name), (void *)NEXT(name))
+
+__attribute__((constructor(101))) static void find_foreign_reads(void) {
+    cordon_has_foreign_reads = !(IS_C_LIBRARYS(read) && IS_C_LIBRARYS(readv) && IS_C_LIBRARYS(recv) && IS_C_LIBRARYS(recvfrom) &&
+                                 IS_C_LIBRARYS(recvmsg) && IS_C_LIBRARYS(recvmmsg));
+}
 
 char *cordon_staging(size_t capacity) {
     if (!cordon_undo_open() || capacity > STAGED_BYTES_MAX || !cordon_undo_is_roomy()) return NULL;
@@ -30,6 +50,7 @@ static bool may_block(int descriptor, size_t capacity, int flags) {
 }
 
 char *cordon_staging_for_read(int descriptor, size_t capacity, int flags) {
+    if (cordon_has_foreign_reads) return NULL;
     /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
     bool same_client = cordon_undo_open() && is_at_client() && is_owner(descriptor) && is_live_client(descriptor);
     if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
@@ -54,11 +75,10 @@ static size_t least(size_t one, size_t other) { return one < other ? one : other
 
 char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
     displaced_bytes = 0;
-    if (!cordon_undo_wanted() || capacity > STAGED_BYTES_MAX) return NULL;
+    if (!cordon_undo_wanted() || capacity > STAGED_BYTES_MAX || cordon_has_foreign_reads) return NULL;
     const struct descriptor *entry = cordon_descriptor_classified(descriptor);
     /* With MSG_TRUNC, TCP counts bytes that it does not store. */
     bool may_be_undone = entry && (entry->role == ROLE_DATAGRAM || (is_connection(entry) && !(flags & MSG_TRUNC)));
-    /* A program's own `read` may log a few stores meanwhile, so this is at the far end of the log. */
     return may_be_undone && cordon_undo_begin() ? cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX : NULL;
 }
 

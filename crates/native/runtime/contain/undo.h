@@ -235,6 +235,8 @@ struct undo {
     bool has_awaited_owner; /* The thread has since waited for its next request, so the work may be a timer's. */
     bool has_left_handler; /* The owner's handler has returned, but the loop has not waited since. */
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
+    /* The outermost return that was watched for the owner before a later checkpoint. Its handler runs until then at least. */
+    uintptr_t handler_top;
     /* The frames that last waited for events. What they call is an event handler. */
     struct frame *loop_frames[LOOP_FRAMES_MAX];
     void *loop_returns[LOOP_FRAMES_MAX];

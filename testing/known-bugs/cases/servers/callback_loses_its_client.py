@@ -2,12 +2,12 @@
 
 Trigger: the callback allocates memory.
 Control: the client is dropped if the callback does not.
-Expected failure: the attack is answered.
+Before the fix: the attack was answered.
 """
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <ftw.h>
@@ -24,7 +24,7 @@ static void do_LIST(char *s) { keeps = 1, ftw(".", visit, 1), greet(s); }
 """
 
 
-@open_bug("undo-382")
+@fixed_bug("undo-382")
 def case():
     folder = command_server("shelf", SOURCE)
     fleet = LabFleet(services=[folder])

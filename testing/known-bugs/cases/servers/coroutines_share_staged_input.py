@@ -2,7 +2,7 @@
 
 Trigger: the server is armed, and two legitimate clients each send a request in two parts. There is no attack on it.
 Control: each gets its own request echoed while the server is dormant.
-Expected failure: the first client's request has the second's bytes.
+Before the fix: the first client's request had the second's bytes.
 """
 
 import socket
@@ -10,7 +10,7 @@ import socket
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK, wait_for
 from rig.servers import Server, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 LIBRARY = r"""
 #include <errno.h>
@@ -74,7 +74,7 @@ def echoes(server):
     return [client.recv(16) for client in clients] == REQUESTS
 
 
-@open_bug("undo-381")
+@fixed_bug("undo-381")
 def case():
     (library := WORK / "tasks.c").write_text(LIBRARY)
     folder = command_server("tasks", SOURCE, MAIN, [library])

@@ -2,12 +2,12 @@
 
 Trigger: the format is that of a line for standard error.
 Control: the store is undone if the format is `snprintf`'s.
-Expected failure: the store stays, though the rest of the attack is undone.
+Before the fix: the store stayed, though the rest of the attack was undone.
 """
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 int lines, column;
@@ -21,7 +21,7 @@ static void do_REPORT(char *s) { dprintf(1, "%s: %d lines, column %d\n", s, line
 ATTACK = b" " + b"!" * 20
 
 
-@open_bug("undo-384")
+@fixed_bug("undo-384")
 def case():
     folder = command_server("columns", SOURCE)
     fleet = LabFleet(services=[folder])

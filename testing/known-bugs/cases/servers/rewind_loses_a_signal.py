@@ -2,7 +2,7 @@
 
 Trigger: the handler was installed by `sigset`.
 Control: the flag stays set if it was installed by `signal`.
-Expected failure: the rewind clears the flag, so the signal is lost.
+Before the fix: the rewind cleared the flag, so the signal was lost.
 """
 
 import signal
@@ -12,7 +12,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, wait_for
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <signal.h>
@@ -41,7 +41,7 @@ def keeps_signal(host, folder, installer):
     return "reloads: 1" in server.process.said()
 
 
-@open_bug("undo-383")
+@fixed_bug("undo-383")
 def case():
     folder = command_server("reloads", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -2,7 +2,7 @@
 
 Trigger: the server sets SO_LINGER to reset a client whose read has failed, as the search makes the first client's do.
 Control: the first client gets its whole reply if the server only closes such a client, or if there is no attack.
-Expected failure: the option stays on the first client, whose reply is cut off by a reset.
+Before the fix: the option stayed on the first client, whose reply was cut off by a reset.
 """
 
 import socket
@@ -11,7 +11,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, wait_for
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 /* The planted bug. */
@@ -67,7 +67,7 @@ def gets_reply(host, folder, second):
     return received == sent
 
 
-@open_bug("undo-385")
+@fixed_bug("undo-385")
 def case():
     closes = command_server("closes", SOURCE, MAIN, ["-DRESETS=0"])
     resets = command_server("resets", SOURCE, MAIN, ["-DRESETS=1"])

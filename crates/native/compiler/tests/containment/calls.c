@@ -3,6 +3,7 @@
 #include <fnmatch.h>
 #include <locale.h>
 #include <setjmp.h>
+#include <stdarg.h>
 #include <sys/mman.h>
 #include <sys/select.h>
 #include <sys/stat.h>
@@ -83,6 +84,38 @@ SCENE(another_clients_option_agrees_with_memory) {
     file = client("");
     attack(set_option);
     EXPECT(!getsockopt(file, SOL_SOCKET, SO_KEEPALIVE, &option, &(socklen_t){sizeof option}) && option == total);
+}
+
+static void print_with_list(const char *format, ...) {
+    va_list list;
+    va_start(list, format), vfprintf(stderr, format, list), va_end(list);
+}
+
+static int columns[4];
+
+static void count_columns(void) {
+    printf("%g%n\n", 1.5, &columns[0]), fprintf(stderr, "%d%n\n", 1, &columns[1]);
+    dprintf(STDOUT_FILENO, "%s%n\n", "a", &columns[2]), print_with_list("%d%n\n", 1, &columns[3]);
+}
+
+SCENE(a_count_that_a_line_of_the_log_stores_is_undone) {
+    undo(count_columns);
+    EXPECT(!memcmp(columns, (int[4]){0}, sizeof columns));
+    count_columns();
+    EXPECT(columns[0] == 3 && columns[1] == 1 && columns[2] == 1 && columns[3] == 1);
+}
+
+sighandler_t bsd_signal(int number, sighandler_t handler);
+static void note_signal(int number) { total++; }
+static void get_signal(void) { unseen(SYS_kill, getpid(), (void *)SIGUSR1, 0); }
+
+SCENE(a_handlers_store_stays_whichever_call_installed_it) {
+    __typeof__(signal) *installers[] = {sigset, bsd_signal, sysv_signal, ssignal};
+    for (int at = 0; at < 4; at++) {
+        installers[at](SIGUSR1, note_signal), attack(get_signal);
+        EXPECT(total == at + 1);
+    }
+    EXPECT(sigset(SIGUSR1, SIG_HOLD) == note_signal && sigset(SIGUSR1, SIG_IGN) == SIG_HOLD);
 }
 
 static void append(void) { total += write(file, "x", 1); }

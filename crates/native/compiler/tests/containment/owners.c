@@ -398,6 +398,38 @@ SCENE(a_server_that_drains_its_datagrams_gets_them_all_and_its_errors) {
     EXPECT(!drain(port, datagrams) && errno == ECONNREFUSED);
 }
 
+static int compare_with_copy(const void *one, const void *other, void *unused) {
+    static char *volatile copy;
+    return copy = strdup("a"), commit(), copy = strdup("b"), 0;
+}
+
+APART void sort_with_callback(void) { qsort_r((char[3]){0}, 3, 1, compare_with_copy, NULL); }
+
+SCENE(a_librarys_callback_does_not_end_the_request) {
+    attack(sort_with_callback);
+}
+
+static int handle_client(const void *own, const void *other, void *unused) {
+    return receive(*(int *)own), sort_with_callback(), write(*(int *)own, "ok", 2), sort_with_callback(), 0;
+}
+
+SCENE(but_the_return_of_a_handler_to_a_library_does) {
+    int own = client("get");
+    qsort_r((int[]){own, own}, 2, sizeof own, handle_client, NULL);
+    overrun();
+    EXPECT(!is_dropped(own) && !rig_named.ss_family);
+}
+
+SCENE(a_search_leaves_no_option_on_the_client_that_it_clears) {
+    int own = client("innocent"), option = 1;
+    TURN();
+    if (read(own, input, sizeof input) < 0) setsockopt(own, SOL_SOCKET, SO_KEEPALIVE, &option, sizeof option);
+    setsockopt(own, IPPROTO_TCP, TCP_NODELAY, &option, sizeof option), overrun();
+    TURN();
+    getsockopt(own, SOL_SOCKET, SO_KEEPALIVE, &option, &(socklen_t){sizeof option});
+    EXPECT(!option && !is_dropped(own));
+}
+
 static char request[64];
 
 APART size_t receive_in_pieces(int own, size_t piece) {
