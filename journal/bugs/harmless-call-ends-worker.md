@@ -14,7 +14,6 @@ Ids: user-280. Fixed.
 |---|---|---|
 | `CMSG_NXTHDR`, GNU `basename`, `pthread_mutexattr_destroy` | Nothing | Nothing |
 | `memccpy`, `pthread_mutexattr_init`, `pthread_mutexattr_settype` | Its target | Saves the bytes that it will write |
-| `dirname`, POSIX `basename` | One byte of the path | Saves the path |
 | Both forms of `strerror_r` | Its target, and the cache of translations | Finds the length by a trial, and pauses |
 | `regexec` | The groups, and the expression's cache of states, under its lock | Saves the groups, and pauses |
 | `tzset` | The zone's tables, as `localtime` does | Pauses |
@@ -27,6 +26,7 @@ Ids: user-280. Fixed.
 |---|---|
 | `pthread_spin_lock` | It is a lock, whose releases nothing counts. So Icecast's requests still commit |
 | `pthread_mutex_destroy`, and a lock that is made on the stack | A rewind may have to take that lock back |
+| `dirname`, POSIX `basename` | We listed them, and took them off again. Saving a wild path crashed at another site than the call did, so a signature would have missed it |
 | `getnameinfo` | It may load modules and ask a name server |
 | `getcwd`, `realpath`, `readlink`, `gethostname`, `uname`, `sigemptyset`, `sigaddset` | No server was seen to end for them, and we did not review them |
 

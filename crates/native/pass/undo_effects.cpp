@@ -70,7 +70,6 @@ const Row Rows[] = {
     {{Effect::Helper, NoArgument, NoArgument, false, "seek"}, "lseek:ili"},
     {{Effect::Helper, NoArgument, NoArgument, false, "new_lock"}, "pthread_mutex_init:pp pthread_rwlock_init:pp pthread_cond_init:pp"},
     {{Effect::Helper, NoArgument, NoArgument, false, "copy_through"}, "memccpy:ppil"},
-    {{Effect::Helper, NoArgument, NoArgument, false, "cut_path"}, "dirname:p __xpg_basename:p"},
     {{Effect::Helper, 1, 144, false, "looking"}, "stat lstat fstat"},
     {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
     {{Effect::Helper, NoArgument, NoArgument, false, "accept"}, "accept accept4"},

@@ -167,10 +167,6 @@ void cordon_undo_copy_through(char *to, const char *from, int last, size_t capac
     cordon_undo_save(to, found ? (size_t)(found + 1 - from) : capacity);
 }
 
-void cordon_undo_cut_path(char *path) {
-    if (path && cordon_undo_open()) cordon_undo_save(path, strlen(path));
-}
-
 /* The two forms of `strerror_r` differ in whether they copy the text of a known error. */
 static void save_error_text(int error, char *to, size_t capacity, bool copies_known) {
     char trial[256];

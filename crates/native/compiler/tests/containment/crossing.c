@@ -14,7 +14,7 @@
 void *pcre2_compile_8(const char *pattern, size_t length, unsigned options, int *error, size_t *offset, void *context);
 void *pcre2_match_data_create_from_pattern_8(void *pattern, void *context);
 
-struct state state = {.text = "12 apples,7 pears", .paths = {"/var/www/", "/var/www/"}, .date = {.tm_mday = 40, .tm_year = 100}};
+struct state state = {.text = "12 apples,7 pears", .date = {.tm_mday = 40, .tm_year = 100}};
 struct surroundings around;
 static char **arguments;
 

@@ -40,8 +40,6 @@ void __syslog_chk(int priority, int level, const char *format, ...);
 void *cordon_pool_block(char *block, size_t bytes, uint32_t origin);
 size_t *pcre2_get_ovector_pointer_8(void *match);
 int __xpg_strerror_r(int error, char *to, size_t capacity) noexcept;
-char *__xpg_basename(char *path) noexcept;
-char *dirname(char *path) noexcept;
 }
 
 namespace {
@@ -218,7 +216,7 @@ const work works[] = {
     WORK(size_t n = hide(9); memcpy(OUT, TEXT, n), memmove(OUT + 10, TEXT, n), add(mempcpy(OUT + 20, TEXT, n)), memset(OUT + 30, 1, n)),
     WORK(size_t n = hide(30); strncpy(OUT, TEXT, n), add(stpncpy(OUT + 40, TEXT, n)), bzero(OUT + 80, n), explicit_bzero(OUT + 120, n)),
     WORK(add(memccpy(OUT, TEXT, ',', hide(100)), memccpy(OUT + 100, TEXT, '!', hide(5)))),
-    WORK(addText(basename(TEXT)), addText(dirname(state.paths[0])), addText(__xpg_basename(state.paths[1])), addText(dirname(nullptr))),
+    WORK(addText(basename(TEXT))),
     WORK(strcpy(OUT, TEXT), add(stpcpy(OUT + 40, TEXT))),
     WORK(strcat(TEXT, hide("!"))),
     WORK(strncat(TEXT, hide("!?!"), hide(2))),

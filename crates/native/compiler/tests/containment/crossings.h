@@ -10,7 +10,6 @@ struct state {
     long sum;
     double real;
     char text[256];
-    char paths[2][16];
     char *place;
     struct tm date;
     union {
