@@ -31,6 +31,9 @@ Both runs were then repeated together on eight busy cores. They ended no worker 
 **A second free.** A later trial ended a Redis just as its signature arrived, at a second free outside the hook. Only a block in quarantine could be freed again, and this one probably had its first free before that.
 A second free needs no bytes, so it is now always skipped. The test is `a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone`.
 
+**Redis's slow log.** On a loaded machine, one run of `contain` ended a Redis in `stale-name`, at a read of the freed name in `sdsnew`. The slow log copies a client's name there, after a command that took 10 ms. That command's attempt has committed by then, so the hook cannot undo the request.
+With `slowlog-log-slower-than 0`, two cases of 100 attacks ended 12 workers at commit 97854cde, and 11 with the later fixes to containment, at that read or the one just before it. With the usual setting, 15 further cases of each ended none. It is the limit below, and is not fixed.
+
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 
 | Before the fault | Now |
