@@ -10,4 +10,6 @@ An independent attack on the fix of [K36](beyond-f-lost-disks.md) listed it as a
 
 **Fix.** A signature that the log has barred is not counted, since no host enforces it. It counts again if its bug is allowed.
 
-**Test.** The case `disks/stranded_signature.py`, and the simulator's `no_member_is_copying_once_a_stranded_signature_is_barred`.
+On real processes each member's count fell from 2 to 1 with the bar. The other was the evidence of the last entry, which had gone with the same disks, and which the status named. The status also goes on saying `STALLED`, since a bar does not settle the signature. That is part of K36.
+
+**Test.** The simulator's `no_member_is_copying_once_a_stranded_signature_is_barred`.

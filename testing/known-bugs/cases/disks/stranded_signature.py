@@ -14,7 +14,7 @@ from rig.stranded import strand
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("K36", "core-362", alone=True)
+@fixed_bug("K36", alone=True)
 def case():
     fleet = FoundedFleet()
     attacks = map(bug, itertools.count(1))
@@ -26,5 +26,4 @@ def case():
     if done.returncode == 0:
         wait_for(lambda: not any(host.blocks(attack) for host in others))
         assert name[:12] not in fleet.attempt("status").stdout
-        wait_for(lambda: not any(member["copying"] for member in fleet.query("status")["members"]))
         fleet.confirm(next(attacks))
