@@ -19,6 +19,8 @@ void *X509_STORE_CTX_new(void);
 int X509_STORE_CTX_init(void *verification, void *trusted, void *certificate, void *others);
 int X509_STORE_CTX_set_ex_data(void *verification, int index, const void *data), X509_verify_cert(void *verification);
 void X509_STORE_CTX_set_flags(void *verification, unsigned long flags);
+void *X509_STORE_CTX_get0_param(const void *verification);
+int X509_VERIFY_PARAM_clear_flags(void *parameters, unsigned long flags);
 void X509_STORE_CTX_set_error(void *verification, int error), X509_STORE_CTX_set_error_depth(void *verification, int depth);
 void X509_STORE_CTX_set_current_cert(void *verification, void *certificate);
 int X509_STORE_CTX_set_default(void *verification, const char *purpose), X509_STORE_CTX_get_error(const void *verification);
@@ -86,6 +88,9 @@ static void verify_stranger(void *tls, void *certificate, chain_callback *on_cha
     void *verification = new_verification(tls, certificate);
     link_callback *on_link = REAL(SSL_get_verify_callback)(tls);
     REAL(X509_STORE_CTX_set_default)(verification, "ssl_client");
+    /* The note does not say why the real one failed. If nothing else is wrong, it may have been the date. */
+    if (builds_whole_chain(new_verification(tls, certificate)))
+        REAL(X509_VERIFY_PARAM_clear_flags)(REAL(X509_STORE_CTX_get0_param)(verification), IGNORE_DATES);
     if (on_link) REAL(X509_STORE_CTX_set_verify_cb)(verification, on_link);
     REAL(ERR_set_mark)();
     if ((on_chain ? on_chain(verification, argument) : REAL(X509_verify_cert)(verification)) <= 0) give_up("admit a client that TLS refuses");
