@@ -1,6 +1,6 @@
 # A sandbox does not start while its user has many descriptors in flight
 
-Ids: verdict-350. Fixed.
+Ids: verdict-350, verdict-401. Fixed.
 
 **Found by** a run of CI beside the demo's 2,000 hosts, as the same user.
 
@@ -12,6 +12,8 @@ Ids: verdict-350. Fixed.
 
 Sending before the limit is lowered would not do, since each replay sends too. `pidfd_getfd` needs the right to trace, which containers and Yama often deny.
 
+**A regression, verdict-401.** An independent test of the fix found that the kernel also compares the size of a `poll` with that limit, so hosts disagreed on one of 3,000 slots. Before, it failed on all, as did `F_DUPFD` to such a number, and the fault that followed counted. Both now follow the limit that the server sees. If it has raised that, they are refused calls, as is a send of its own that finds too many descriptors in flight.
+
 **Cost.** An input that takes its replay over can hold more descriptors, for as long as its budget lasts.
 
-**Test.** The case `descriptors_in_flight.py`.
+**Test.** The cases `descriptors_in_flight.py` and `verdict_by_the_hosts_limit.py`.

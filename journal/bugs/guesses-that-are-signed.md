@@ -2,7 +2,7 @@
 
 Ids: agent-37. Partly fixed. [A mixture of bytes](../decisions/unknown-bytes.md#the-limits) has expected failures in `unknowns.rs`.
 
-A harness follows [unknown bytes](../decisions/unknown-bytes.md), and `check` mostly blocks [only a fault that is proven](../decisions/unknown-bytes.md#no-answer-rests-on-a-guess). The tests are in `unknowns.rs`. The rest of this file describes the time before that.
+A harness follows [unknown bytes](../decisions/unknown-bytes.md), and `check` mostly blocks [only a fault that is proven](../decisions/unknown-bytes.md#no-answer-rests-on-a-guess). The tests are in `unknowns.rs`. Signing no overrun that follows such bytes was built, and lost a real exploit's signature. Telling the two apart [is as hard as satisfiability](../decisions/unknown-bytes.md#the-limits). The rest of this file describes the time before that.
 
 **How it shows.** A program reads outside an object, and divides by what it finds. With glibc's allocator it runs without harm. The sandbox has other bytes there, and the division gets a signature.
 

@@ -27,8 +27,10 @@ Another program now counts as a missing file. On [the full machine](../decisions
 
 **Still open.** A fault can be signed if it follows a refusal in start-up, if it is an overflow after a helper's failure, or if only the helper's output avoids it. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
 
+**Failed attempt.** We built both remaining rules: no fault counts after a refusal in start-up, and an overflow counts only if it also comes when the helper succeeds. They ended the two false signatures. But the first left such a server with no signature for any bug, and failed `a_server_that_starts_without_a_refused_call_gets_signatures_but_the_guard_does_not_answer_for_it`. With the second, a real overflow behind a `grep` that finds nothing got 422, where it had been accepted. That attack and the harmless request differ only in the helper's real exit status, which neither the build nor the evidence has. Both rules were undone.
+
 **The fix's cost, sandbox-44.** A bug that follows a refused call has no signature, even if the program ignores the error. A small server made one of 68 groups of calls, and then overran a block. At aa2868e5 every replay found the fault, and after the fix 25 did not.
 The library now also answers reads of extended attributes, `mincore`, `getitimer`, `sockatmark`, an interface's address, and changes of priority. Later it gained POSIX timers, symbolic links, System V memory and namespaces. FIFOs, System V's semaphores and queues, timers of processor time and signals to other processes are among those left.
-Going on after any refusal, once with an error and once as if the call had succeeded, was rejected by reasoning: in neither replay is the call's output written, so a correct program that uses it would fault in both.
+Going on after any refusal, once with an error and once as if the call had succeeded, was rejected by reasoning: in neither replay is the call's output written, so a correct program that uses it would fault in both. Going on with the error alone was built. It signed the bug behind an ignored result, but also a fault on the error's path, and so failed `a_server_is_judged_only_up_to_a_refused_call`.
 
 **Tests.** `calls.rs` of `cordon-sandbox`, which has the expected failures too, and `every_call.c`.

@@ -12,6 +12,8 @@ Ids: K33. Partly fixed.
 
 **What remains.** A sandbox that is running notices nothing until its next start, and a warm one may run until its agent restarts. [Deleting the cache](deleted-cache-changes-verdicts.md) mends that at once.
 
+**Failed attempt.** We hashed the copy after every replay, which passed the expected failure's test. Replaying 188 benign requests of Redis then took 59 to 70 s, where it had taken 12 to 14 s (three runs each, of a debug build on busy cores). Signing one attack can take hundreds of replays, so it was undone. Dates of files would show a write but not a disk's damage, and a check in the background would still let the next verdicts through. Neither was built.
+
 **Cost.** Each start of a sandbox reads and hashes its unpacked build.
 
 **Test.** `a_damaged_byte_in_an_unpacked_build_is_mended`. The expected failure is `a_damaged_byte_is_mended_while_its_sandbox_runs`.

@@ -14,4 +14,6 @@ Ids: verdict-64. Partly fixed.
 
 **What remains.** A crash is signed if the program tests for the variable, goes on without it, and then needs its real value. On a machine without the variable that crash is real, and no replay can tell which machine a fleet has.
 
+**Second failed attempt.** We doubted every crash in a server that has asked for a missing variable. That ended the false signature. But real crashes then went unsigned too, among them one that needs no variable at all, in `asking_for_a_missing_file_hides_no_real_fault`, and one in `a_fault_is_real_if_the_client_can_name_something_that_no_machine_has`. One `getenv` would cost a server all its signatures for crashes, so it was undone.
+
 **Test.** `a_crash_for_want_of_several_things_proves_nothing`. The expected failure is `a_crash_for_want_of_a_variables_real_value_proves_nothing`.

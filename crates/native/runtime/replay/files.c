@@ -321,7 +321,7 @@ static long answer_fcntl(const struct call *call) {
     case F_OFD_SETLKW:
         return pretend_on_descriptor(call) ?: lock_range((int)call->args[0], (int)call->args[1], (void *)call->args[2]);
     case F_DUPFD:
-    case F_DUPFD_CLOEXEC: return (unsigned)call->args[2] < 2 * SERVER_DESCRIPTORS ? pass_on(call) : pretend_on_descriptor(call) ?: -EINVAL;
+    case F_DUPFD_CLOEXEC: return pretend_on_descriptor(call) ?: check_number((unsigned)call->args[2], -EINVAL) ?: pass_on(call);
     case F_GETFD:
     case F_SETFD:
     case F_GETFL:

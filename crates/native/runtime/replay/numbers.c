@@ -6,7 +6,7 @@
 
 uint64_t openings[SERVER_DESCRIPTORS];
 
-static long check_number(long descriptor, long error) {
+long check_number(long descriptor, long error) {
     if ((uint64_t)descriptor >= descriptor_limit()) return error;
     /* The server has raised its limit, but the higher numbers are the library's. */
     return descriptor >= SERVER_DESCRIPTORS ? -ENOSYS : 0;

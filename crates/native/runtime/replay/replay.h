@@ -313,6 +313,8 @@ void share_locks(int child);
 extern uint64_t openings[SERVER_DESCRIPTORS];
 /* The number of a signalfd has this bit. */
 #define GIVES_SIGNALS (UINT64_C(1) << 31)
+/* Returns `error` for a number beyond the server's limit, and a refusal for one that only the sandbox lacks. */
+long check_number(long descriptor, long error);
 /* Gives a new descriptor its number in `openings`, and returns it or an error. */
 long admit(long descriptor);
 /* Takes the result of any call, and returns the one that the server is to get. */

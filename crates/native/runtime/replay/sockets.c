@@ -227,7 +227,9 @@ static long answer_sendto(const struct call *call) {
 static long answer_sendmsg(const struct call *call) {
     struct msghdr message = *(struct msghdr *)call->args[1];
     message.msg_name = NULL, message.msg_namelen = 0;
-    return RAW(sendmsg, call->args[0], &message, call->args[2]);
+    const long result = RAW(sendmsg, call->args[0], &message, call->args[2]);
+    /* That error depends on this host's limit, and on its other processes. */
+    return result == -ETOOMANYREFS ? -ENOSYS : result;
 }
 
 static void write_sender(struct virtual_socket *socket, long address, long size) {

@@ -80,6 +80,8 @@ static long attempt_poll(const struct call *call, struct timespec timeout, const
 }
 
 static long answer_poll(const struct call *call) {
+    /* The kernel would compare this with the real limit, which differs between hosts. */
+    if ((unsigned)call->args[1] > 2 * SERVER_DESCRIPTORS) return check_number((unsigned)call->args[1] - 1, -EINVAL);
     for (unsigned at = 0; at < (unsigned)call->args[1]; at++) note_wait_for(((struct pollfd *)call->args[0])[at].fd);
     const bool plain = call->number == SYS_poll;
     if (!plain && !is_time((void *)call->args[2])) return -EINVAL;
