@@ -84,8 +84,6 @@ struct Connection {
     told: Option<Armed>,
     /// When the agent was last told that the server is not paused.
     told_alive_at: Option<Instant>,
-    /// Since when counts have waited for the agent to read a message, and so show that it is not stuck.
-    probed_at: Option<Instant>,
     /// The report that the agent has yet to answer, and those that it has put off.
     reporting: Option<Sent>,
     searching: Vec<Sent>,
@@ -282,7 +280,7 @@ impl Shared {
                 self.await_catching_up(&stream)?;
             }
             // The agent's status thus has the server by the time that it listens.
-            let (_, news) = self.news(&mut 0);
+            let (_, news) = self.news(&mut 0, false);
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
             stream.set_read_timeout(None).map(|()| stream)
         });
@@ -337,7 +335,6 @@ impl Shared {
             is_linked: false,
             told: None,
             told_alive_at: None,
-            probed_at: None,
             reporting: None,
             searching: Vec::new(),
             wants_transcript: false,
@@ -440,12 +437,10 @@ impl Shared {
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
-            let (stream, mut messages) = self.news(&mut last_slot);
-            if messages.iter().any(|it| matches!(it, ToAgent::Counts(counts) if !counts.is_empty()))
-            {
+            let (stream, mut messages) = self.news(&mut last_slot, has_ended);
+            if stream.is_some() {
                 unsent.take().into_iter().for_each(Unsent::withdraw);
-            }
-            if has_ended && unsent.is_none() && self.mailbox.has_new_counts() {
+            } else if has_ended && unsent.is_none() && self.mailbox.has_new_counts() {
                 unsent = self.arguments.link.leave_unsent(&self.mailbox.untold_counts());
             }
             let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
@@ -464,10 +459,7 @@ impl Shared {
                 return;
             }
             thread::sleep(PAUSE_BETWEEN_ROUNDS);
-            // Nothing rings when the agent reads, so this looks again after as long as it has waited.
-            let probed_at = self.state().connection.as_ref().and_then(|it| it.probed_at);
-            let waited = probed_at.map(|at| at.elapsed().saturating_sub(PAUSE_BETWEEN_ROUNDS));
-            self.mailbox.wait(rings, waited.unwrap_or(TICK).min(TICK));
+            self.mailbox.wait(rings, TICK);
         }
     }
 
@@ -492,8 +484,12 @@ impl Shared {
     }
 
     /// What the agent has not been told. The mailbox is read without the lock, which arming needs.
-    fn news(&self, last_slot: &mut usize) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
-        let (mut messages, has_counts) = (Vec::new(), self.mailbox.has_new_counts());
+    fn news(
+        &self,
+        last_slot: &mut usize,
+        has_ended: bool,
+    ) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
+        let mut messages = Vec::new();
         let mut state = self.state();
         state.armed.pid = self.mailbox.main_process(state.armed.pid);
         self.mailbox.follow_daemon(state.armed.pid);
@@ -504,16 +500,7 @@ impl Shared {
             return (None, messages);
         };
         let is_first = connection.told.is_none();
-        // A stuck agent is likely to be killed, with all that it has not read. So counts wait in the mailbox until
-        // it has just read something else, which may be a message that it has had before.
-        let (is_read, was_probed) =
-            (has_read_all(&connection.stream), connection.probed_at.is_some());
-        connection.probed_at.take_if(|_| is_read);
-        if has_counts {
-            connection.probed_at.get_or_insert_with(Instant::now);
-        }
-        let needs_probe = has_counts && is_read && !was_probed;
-        if connection.told.replace(armed) != Some(armed) || needs_probe {
+        if connection.told.replace(armed) != Some(armed) {
             messages.push(ToAgent::Armed(armed));
         }
         let is_new = |(slot, _): &_| connection.searching.iter().all(|it| it.slot != *slot);
@@ -536,12 +523,13 @@ impl Shared {
         if is_first {
             messages.extend(self.arguments.link.take_unsent());
         }
-        if has_counts && is_read && was_probed {
+        // A stuck agent is likely to be killed, with all that it has not read. So counts wait in the mailbox.
+        if has_ended || has_read_all(&stream) {
             let counts = self.mailbox.new_counts();
             messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
-        }
-        if is_read && owes_sign_of_life && processes::can_detect(pid) {
-            messages.push(ToAgent::Counts(Vec::new()));
+            if owes_sign_of_life && processes::can_detect(pid) {
+                messages.push(ToAgent::Counts(Vec::new()));
+            }
         }
         (Some(stream), messages)
     }
