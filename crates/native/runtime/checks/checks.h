@@ -481,6 +481,8 @@ bool cordon_limits_allow(size_t bytes);
 
 /* Finds the object whose bytes or padding include `address`. */
 bool cordon_find_object(const char *address, struct object *found);
+/* The same for the start of a range, which may be in a variable that another thread has lent. `site` may be null. */
+bool cordon_find_start(const struct cordon_site *site, const char *address, size_t bytes, struct object *found);
 /* Whether the object that starts here is a block, and no variable. */
 bool cordon_is_block(const char *start);
 /* Of the sites that the optimiser merged into one, returns the one that a signature names, or else the first. */

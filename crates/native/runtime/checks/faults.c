@@ -30,6 +30,17 @@ bool cordon_find_object(const char *address, struct object *found) {
     return *shadow_of(address) && (cordon_find_in_any_thread(address, found) || cordon_find_finished(address, found));
 }
 
+/* A range that starts inside another thread's variable meets its first mark only at the variable's end. A named site may be
+ * given one that has no marks. */
+bool cordon_find_start(const struct cordon_site *site, const char *address, size_t bytes, struct object *found) {
+    enum { LENT_BYTES_MAX = 256 << 10 };
+    if (cordon_find_object(address, found)) return true;
+    if (in_heap(address) || !can_be_mapped(address)) return false;
+    bytes = smaller(bytes, LENT_BYTES_MAX);
+    bool may_be_marked = bytes && !(can_be_mapped(address + bytes - 1) && is_unmarked(address, bytes));
+    return (may_be_marked || (site && roles_of(site->key) & SITE_OF_BOUNDS)) && cordon_find_in_any_thread(address, found);
+}
+
 bool cordon_is_block(const char *start) {
     return in_heap(start) && !(is_running_stack(slot_at(start)) && cordon_find_variable(start, &(struct object){0}));
 }
@@ -164,8 +175,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     unsigned roles = roles_of(site->key);
     size_t judged = judged_bytes(site, address, bytes);
     struct object touched, meant;
-    bool known = cordon_find_object(address, &touched);
-    if (!known && roles & SITE_OF_BOUNDS && !in_heap(address)) known = cordon_find_in_any_thread(address, &touched);
+    bool known = cordon_find_start(site, address, judged, &touched);
     bool inside = known && touched.state == BLOCK_LIVE && contains(&touched, address, judged);
     if (inside && UNLIKELY(cordon_harness) && !contains(&touched, address, bytes)) cordon_guess_bytes(address, bytes);
     if (inside && UNLIKELY(cordon_has_poison)) cordon_check_poison(site, address, judged, write);

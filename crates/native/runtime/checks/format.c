@@ -126,9 +126,9 @@ static void check_strings(const struct cordon_site *site, const char *format, va
     }
 }
 
-static bool may_overrun(const char *to, size_t capacity) {
+static bool may_overrun(const struct cordon_site *site, const char *to, size_t capacity) {
     struct object object;
-    return cordon_find_object(to, &object) && !contains(&object, to, capacity);
+    return cordon_find_start(named_site(site), to, capacity, &object) && !contains(&object, to, capacity);
 }
 
 /* `to` is null if the text goes to a stream. */
@@ -144,7 +144,7 @@ void cordon_check_vprintf(const struct cordon_site *site, const char *to, size_t
     if (!to || !capacity) return;
     if (capacity <= PAGE_BYTES && !may_be_named(site) && shadow_allows(to, capacity)) return;
     size_t written = 1;
-    if (may_overrun(to, capacity)) {
+    if (may_overrun(site, to, capacity)) {
         int saved_errno = errno;
         va_copy(copy, arguments);
         /* A call that fails has still stored the text before the conversion that it could not make. */
@@ -172,7 +172,7 @@ void cordon_check_strftime(const struct cordon_site *site, const char *to, size_
                            const struct tm *time, const char *base) {
     cordon_check_string(site, format, SIZE_MAX, format);
     size_t written = capacity != 0;
-    char *trial = may_overrun(to, capacity) ? cordon_thread_scratch() : NULL;
+    char *trial = may_overrun(site, to, capacity) ? cordon_thread_scratch() : NULL;
     if (trial) {
         /* The C library may load the time zone, and keep it. */
         cordon_undo_pause();

@@ -14,7 +14,9 @@
 
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
     struct object object;
-    if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
+    size_t bytes;
+    if (__builtin_mul_overflow(count, item_bytes, &bytes)) bytes = SIZE_MAX;
+    if (!item_bytes || !cordon_find_start(NULL, buffer, bytes, &object)) return count;
     const bool is_block = cordon_is_block(object.start);
     size_t padded = is_block ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
     if (is_block && is_annex(slot_at(buffer))) padded = object.bytes + PIECE_PADDING;

@@ -21,7 +21,7 @@ static void check_overlap(const struct cordon_site *site, const char *to, size_t
 /* A length that runs out of its object is the mistake, and any overlap only follows from it. */
 static bool fits(const char *address, size_t bytes) {
     struct object object;
-    return !cordon_find_object(address, &object) || bytes <= (size_t)(object.start + object.bytes - address);
+    return !cordon_find_start(NULL, address, bytes, &object) || bytes <= (size_t)(object.start + object.bytes - address);
 }
 
 static inline void check_destination(const struct cordon_site *site, const char *to, const char *from, size_t bytes,

@@ -2,12 +2,12 @@
 
 Trigger: the copy is a call of the C library.
 Control: the request is blocked if a loop makes the copy, or if the array's own thread makes the call.
-Expected failure: the guard allows the request, and an armed server overruns the array and answers.
+Without the fix: the guard allows the request, and an armed server overruns the array and answers.
 """
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <pthread.h>
@@ -34,7 +34,7 @@ static void do_LENT_CALL(char *s) { greet(by_call, 1, s); }
 LONG = b" " + b"!" * 30
 
 
-@open_bug("cc-381")
+@fixed_bug("cc-381")
 def case():
     folder = command_server("lender", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -2,9 +2,9 @@
 
 use std::fmt::Write;
 
-use cordon_native::Class;
+use cordon_native::{BugName, Class};
 
-use crate::rig::{Armed, Folder};
+use crate::rig::{Armed, Folder, absent_key};
 
 /// Each declares `OBJECT`, which has 24 bytes.
 const OBJECTS: [(&str, &str, &str); 5] = [
@@ -328,4 +328,21 @@ fn a_crash_is_named_in_a_thread_that_starts_with_every_signal_blocked() {
     );
     let program = folder.build("-O2 -D_GNU_SOURCE pool.c");
     assert!(program.run("crashes", Armed::For(program.name_of("crashes"))).is_some());
+}
+
+#[test]
+fn a_call_is_checked_on_another_threads_array() {
+    for flags in ["-O0", "-O2"] {
+        let program = Folder::new().build(&format!("{flags} lenders.c"));
+        let bug = program.name_of("index_just");
+        for case in program.cases() {
+            for armed in [Armed::Fully, Armed::For(bug)] {
+                let wanted = (!case.ends_with("_rightly")).then_some(bug.object);
+                let found = program.run(&case, armed).map(|it| it.name.object);
+                assert_eq!(found, wanted, "{case}, {flags}");
+            }
+        }
+        let by_site = BugName { object: absent_key(), ..program.name_of("sprintf_just") };
+        assert!(program.run("sprintf_just", Armed::For(by_site)).is_some(), "{flags}");
+    }
 }
