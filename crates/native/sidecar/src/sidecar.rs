@@ -11,7 +11,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use cordon_native::identity::Identity;
-use cordon_native::link::{self, Armed, Detect, Hello, SIGN_OF_LIFE_EVERY, ToAgent, ToSidecar};
+use cordon_native::link::{
+    self, Armed, Count, Detect, Hello, SIGN_OF_LIFE_EVERY, ToAgent, ToSidecar,
+};
 use cordon_native::{BugName, Table};
 use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::{dup2_stderr, dup2_stdin, dup2_stdout};
@@ -84,6 +86,8 @@ struct Connection {
     told: Option<Armed>,
     /// When the agent was last told that the server is not paused.
     told_alive_at: Option<Instant>,
+    /// What the last message counted. An agent that leaves anything unread has not had that.
+    last_counts: Vec<Count>,
     /// The report that the agent has yet to answer, and those that it has put off.
     reporting: Option<Sent>,
     searching: Vec<Sent>,
@@ -196,6 +200,10 @@ fn has_read_all(mut stream: &UnixStream) -> bool {
     unread == 0 && stream.write(&[]).is_ok()
 }
 
+fn counts_in(message: &ToAgent) -> &[Count] {
+    if let ToAgent::Counts(counts) = message { counts } else { &[] }
+}
+
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no thread panics")
@@ -280,7 +288,7 @@ impl Shared {
                 self.await_catching_up(&stream)?;
             }
             // The agent's status thus has the server by the time that it listens.
-            let (_, news) = self.news(&mut 0, false);
+            let (_, news) = self.news(&mut 0);
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
             stream.set_read_timeout(None).map(|()| stream)
         });
@@ -335,6 +343,7 @@ impl Shared {
             is_linked: false,
             told: None,
             told_alive_at: None,
+            last_counts: Vec::new(),
             reporting: None,
             searching: Vec::new(),
             wants_transcript: false,
@@ -358,7 +367,7 @@ impl Shared {
         loop {
             if let Some(stream) = first.take().or_else(|| self.connect().ok()) {
                 refusals += 1;
-                while self.receive(&stream).is_ok() {
+                while self.receive(&stream).inspect_err(|it| self.keep_unread(it)).is_ok() {
                     (refusals, saved_at) = (0, None);
                 }
                 self.disconnect();
@@ -369,6 +378,16 @@ impl Shared {
                 refusals = 0;
             }
             thread::sleep(RECONNECT_EVERY);
+        }
+    }
+
+    /// The kernel gives this error only if the agent has closed the connection with bytes unread.
+    fn keep_unread(&self, error: &io::Error) {
+        let last = self.state().connection.as_mut().map(|it| std::mem::take(&mut it.last_counts));
+        if error.kind() == io::ErrorKind::ConnectionReset
+            && let Some(counts) = last.filter(|it| !it.is_empty())
+        {
+            self.arguments.link.leave_unsent(&counts);
         }
     }
 
@@ -437,10 +456,11 @@ impl Shared {
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
-            let (stream, mut messages) = self.news(&mut last_slot, has_ended);
-            if stream.is_some() {
+            let (stream, mut messages) = self.news(&mut last_slot);
+            if messages.iter().any(|it| !counts_in(it).is_empty()) {
                 unsent.take().into_iter().for_each(Unsent::withdraw);
-            } else if has_ended && unsent.is_none() && self.mailbox.has_new_counts() {
+            }
+            if has_ended && unsent.is_none() && self.mailbox.has_new_counts() {
                 unsent = self.arguments.link.leave_unsent(&self.mailbox.untold_counts());
             }
             let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
@@ -451,6 +471,12 @@ impl Shared {
                 Some(self.state().connection.as_ref().filter(|_| is_replaced)?.stream.clone())
             });
             if let Some(stream) = stream {
+                if let Some(last) = messages.last()
+                    && let Some(connection) = &mut self.state().connection
+                    && Arc::ptr_eq(&connection.stream, &stream)
+                {
+                    connection.last_counts = counts_in(last).into();
+                }
                 // If this fails, the other thread's read fails too, and that thread connects again.
                 let send = |message| stream.as_ref().write_all(&link::frame(message));
                 messages.iter().try_for_each(send).ok();
@@ -459,7 +485,8 @@ impl Shared {
                 return;
             }
             thread::sleep(PAUSE_BETWEEN_ROUNDS);
-            self.mailbox.wait(rings, TICK);
+            // Nothing rings when the agent has read its messages, and a restart of the unit may be waiting.
+            self.mailbox.wait(rings, if has_ended { RECONNECT_EVERY } else { TICK });
         }
     }
 
@@ -484,11 +511,7 @@ impl Shared {
     }
 
     /// What the agent has not been told. The mailbox is read without the lock, which arming needs.
-    fn news(
-        &self,
-        last_slot: &mut usize,
-        has_ended: bool,
-    ) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
+    fn news(&self, last_slot: &mut usize) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
         let mut messages = Vec::new();
         let mut state = self.state();
         state.armed.pid = self.mailbox.main_process(state.armed.pid);
@@ -524,12 +547,12 @@ impl Shared {
             messages.extend(self.arguments.link.take_unsent());
         }
         // A stuck agent is likely to be killed, with all that it has not read. So counts wait in the mailbox.
-        if has_ended || has_read_all(&stream) {
-            let counts = self.mailbox.new_counts();
-            messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
+        if has_read_all(&stream) {
             if owes_sign_of_life && processes::can_detect(pid) {
                 messages.push(ToAgent::Counts(Vec::new()));
             }
+            let counts = self.mailbox.new_counts();
+            messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
         }
         (Some(stream), messages)
     }

@@ -1,4 +1,5 @@
 //! Keeps an ended server's counts for the next sidecar of its service and user, in case no agent comes in time.
+//! Counts that an agent has died without reading wait here too.
 //!
 //! The file holds the frames that the agent would have got. It is in `/dev/shm`, which a server's unit can usually
 //! write, and which outlasts that unit. Its sidecar locks it while it may still send the counts itself.

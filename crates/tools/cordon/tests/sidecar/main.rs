@@ -313,6 +313,30 @@ fn what_is_stopped_while_the_agent_is_stuck_is_told_to_the_next_one() {
 }
 
 #[test]
+fn counts_are_told_again_only_if_the_last_agent_did_not_read_them() {
+    let (host, table) = (Host::new(), certified([name(1, 2), name(3, 4)]));
+    let (mut server, mut stuck) = host.linked("", &table);
+    let listener = host.listen();
+    let restart = |agent| {
+        drop::<Agent>(agent);
+        let mut next = Agent::accept(&listener);
+        next.publish(&table, false);
+        next
+    };
+    assert!(server.stops(write(1, 2)));
+    stuck.stick_in_counts();
+    let mut agent = restart(stuck);
+    assert_eq!(agent.counts()[0].fault, write(1, 2));
+
+    // This one has read its counts, and dies in a later message.
+    agent.publish(&certified([name(3, 4)]), false);
+    std::io::Read::read_exact(&mut agent.0, &mut [0]).unwrap();
+    let mut agent = restart(agent);
+    assert!(server.stops(write(3, 4)));
+    assert_eq!(agent.counts()[0].fault, write(3, 4));
+}
+
+#[test]
 fn run_becomes_only_a_program_that_it_can_protect() {
     assert_eq!(Host::new().start("").child.wait().unwrap().code(), Some(42));
     for (program, error) in [("true", "not built with `cordon cc`"), ("./none", "cannot find")] {
@@ -505,6 +529,23 @@ mod known_bugs {
         }
         agent.send(&ToSidecar::Answer { submitted: true });
         server.line() == "stop"
+    }
+
+    #[test]
+    #[should_panic(expected = "clients-381: the counts died with the agent")]
+    fn an_ended_servers_counts_outlive_an_agent_that_stuck_just_before() {
+        let (host, table) = (Host::new(), certified([name(1, 2), name(3, 4)]));
+        let (mut server, mut stuck) = host.linked("", &table);
+        assert!(server.stops(write(1, 2)));
+        stuck.stick_in_counts();
+        drop(server);
+        host.wait_for_processes(|all| all.is_empty());
+        drop(stuck);
+
+        let (mut server, mut agent) = host.linked("", &table);
+        assert!(server.stops(write(3, 4)));
+        let is_kept = agent.counts()[0].fault == write(1, 2);
+        assert!(is_kept, "clients-381: the counts died with the agent");
     }
 
     #[test]

@@ -232,6 +232,19 @@ impl Agent {
         })
     }
 
+    /// Reads up to the first counts, and leaves most of their message unread.
+    pub fn stick_in_counts(&mut self) {
+        loop {
+            let mut start = [0; 6];
+            self.0.read_exact(&mut start).unwrap();
+            if start[4] == link::frame(&ToAgent::Counts(Vec::new()))[4] && start[5] > 0 {
+                return;
+            }
+            let length = u32::from_le_bytes(*start.first_chunk().unwrap());
+            self.0.read_exact(&mut vec![0; length as usize - 2]).unwrap();
+        }
+    }
+
     pub fn report(&mut self) -> (Fault, Vec<u8>) {
         let fault = self.wait_for(|it| if let ToAgent::Report(it) = it { Some(it) } else { None });
         self.send(&ToSidecar::WantTranscript);
