@@ -211,10 +211,15 @@ pub(crate) fn give_again(
         let Some((known, lost, last_shared)) = split(topic) else { return false };
         let own = ours.get(topic).map_or(&[][..], Vec::as_slice);
         own.last().is_none_or(|word| {
+            // If a bug was signed again, the end that its revocation put to an observation is given as `observe off`.
+            let is_off =
+                matches!(&word.1, Command::ObserveEntry { observers, .. } if observers.is_nobody());
+            let stands_for =
+                |it: &Word| agree(word, it) || (is_off && matches!(it.1, Command::Revoke(_)));
             let repeats =
-                |it| agree(word, it) && Note::GivenAfter(it, own.len() - 1).is_in(&now, topic);
+                |it| stands_for(it) && Note::GivenAfter(it, own.len() - 1).is_in(&now, topic);
             // An operator may have spoken here before the earlier import, and that word held.
-            let came_by_import = |it: &Word| agree(word, &(it.0, as_given(log, export, &it.1)));
+            let came_by_import = |it: &Word| stands_for(&(it.0, as_given(log, export, &it.1)));
             let said_at = first_said(log, topic, own).unwrap_or(word.0);
             (said_at <= last_shared && (fork.is_some() || known.iter().any(came_by_import)))
                 || lost.iter().rev().skip(1).any(repeats)
