@@ -2,11 +2,11 @@
 
 Trigger: one call of `getrandom` fills the pool, from which other clients get their tokens too.
 Control: their tokens stay on the host if each is drawn by a call of its own.
-Expected failure: the evidence holds the other clients' tokens.
+Before the fix: the evidence held the other clients' tokens.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <sys/random.h>
@@ -40,7 +40,7 @@ def keeps_tokens(name, at_once):
     return not any(token in evidence for token in others)
 
 
-@open_bug("verdict-380")
+@fixed_bug("verdict-380")
 def case():
     assert keeps_tokens("singly", at_once=1)
     expect(keeps_tokens("pooled", at_once=16), "other clients' tokens stay on the host")

@@ -2,11 +2,11 @@
 
 Trigger: two clients send valid tokens of six letters before the attack, all through a proxy's connection.
 Control: without the timer, the evidence holds neither token.
-Expected failure: with it, the evidence holds a token.
+Before the fix: with it, the evidence held a token.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <poll.h>
@@ -37,7 +37,7 @@ def leaks(name, milliseconds):
     return any(token in evidence for token in TOKENS)
 
 
-@open_bug("verdict-305", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-305", needs=["libssl-dev", "openssl"])
 def case():
     assert not leaks("prompt", 0)
     expect(not leaks("timed", 300), "the evidence holds no token")

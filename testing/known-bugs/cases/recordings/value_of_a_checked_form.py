@@ -2,11 +2,11 @@
 
 Trigger: the server takes only capitals and digits, or only valid UTF-8.
 Control: the records are overwritten if it takes any text.
-Expected failure: the evidence holds them.
+Before the fix: the evidence held them.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static int count;
@@ -40,7 +40,7 @@ def keeps(name, records):
     return not any(record[at : at + 12] in evidence for record in records for at in range(len(record) - 11))
 
 
-@open_bug("verdict-382")
+@fixed_bug("verdict-382")
 def case():
     assert keeps("any", [ACCOUNTS[0], PHRASES[0]])
     expect(keeps("account", ACCOUNTS), "other clients' account numbers stay on the host")

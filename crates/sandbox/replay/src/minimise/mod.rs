@@ -7,18 +7,20 @@
 mod ahead;
 mod draft;
 mod find;
+mod forms;
 mod mask;
 mod overwrite;
+mod random;
 mod sweep;
 mod thin;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, BugName, Class, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
-use crate::sandbox::{Ending, Played, Progress};
+use crate::sandbox::{Ending, Played, Progress, TrialKey};
 use ahead::Replays;
 use draft::Draft;
 use find::Reach;
@@ -59,8 +61,8 @@ struct Search<'scope, 'a> {
     overrun_bytes: u64,
     /// The positions of the reads that have been overwritten.
     masked: BTreeSet<usize>,
-    /// The digests of the transcripts that were tried while thinning, and lack the fault.
-    failures: BTreeSet<[u8; 32]>,
+    /// What was tried while thinning, and lacks the fault.
+    failures: HashSet<TrialKey>,
 }
 
 /// Returns `None` if the fault does not come again, or if the deadline passes while the transcript may still hold a
@@ -144,14 +146,14 @@ impl Search<'_, '_> {
 
     fn reproduces(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
         let (transcript, positions) = self.draft.transcript(kept);
-        let digest = blake3::hash(&transcript.encode()).into();
-        if kept.is_empty() || self.failures.contains::<[u8; 32]>(&digest) {
+        let key = TrialKey::new(&transcript, self.ending);
+        if kept.is_empty() || self.failures.contains(&key) {
             return Ok(false);
         }
         let cpu = self.spend_replay()?;
         let played = self.replays.recall(&transcript, self.ending, cpu);
         let reproduces = matches!(self.judge(played, &positions)?, Trial::Reproduced(_));
-        self.failures.extend((!reproduces).then_some(digest));
+        self.failures.extend((!reproduces).then_some(key));
         Ok(reproduces)
     }
 

@@ -26,7 +26,7 @@ const SEVERAL_SENDERS_SHARES: u32 = 2;
 /// Shorter runs of printable bytes are common in any binary data.
 const BINARY_WORD_BYTES_MIN: usize = 6;
 /// A word of this length gets the care of a victim's even on one connection, which may be a proxy's. An attack has few.
-const LONG_WORD_BYTES_MIN: usize = 8;
+pub(super) const LONG_WORD_BYTES_MIN: usize = 8;
 /// So many needed words are told apart from their neighbours. Each further one keeps the rest of a read's words.
 const NEEDED_WORDS_MAX: usize = 64;
 /// The replays for trying binary data place by place, from each of its ends.
@@ -42,14 +42,14 @@ const LINE_END: &[u8] = b"\r\n";
 type Place = (usize, usize);
 
 /// The same bytes are to be written at each place.
-struct Patch {
-    places: Vec<Place>,
-    bytes: Vec<u8>,
+pub(super) struct Patch {
+    pub places: Vec<Place>,
+    pub bytes: Vec<u8>,
 }
 
 /// Whose needed words count towards one [`NEEDED_WORDS_MAX`].
 #[derive(Clone, Copy, PartialEq)]
-enum Limit {
+pub(super) enum Limit {
     Off,
     Shared,
     PerSender,
@@ -58,14 +58,17 @@ enum Limit {
 }
 
 /// A part of a read, with its place.
-type Piece<'a> = (Place, &'a [u8]);
+pub(super) type Piece<'a> = (Place, &'a [u8]);
 
 fn is_text(read: &[u8]) -> bool {
     read.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
 }
 
 /// Cuts a piece wherever the `kind` of its bytes changes.
-fn runs<Kind: PartialEq>(piece: Piece, kind: fn(&u8) -> Kind) -> impl Iterator<Item = Piece> {
+pub(super) fn runs<Kind: PartialEq>(
+    piece: Piece,
+    kind: fn(&u8) -> Kind,
+) -> impl Iterator<Item = Piece> {
     let ((at, offset), bytes) = piece;
     bytes.chunk_by(move |one, next| kind(one) == kind(next)).scan(offset, move |offset, run| {
         *offset += run.len();
@@ -83,7 +86,7 @@ fn lines(((at, offset), read): Piece) -> impl Iterator<Item = Piece> {
 }
 
 /// A *phrase* is printable, and has no space.
-fn phrases(read: Piece) -> impl Iterator<Item = Piece> {
+pub(super) fn phrases(read: Piece) -> impl Iterator<Item = Piece> {
     lines(read).flat_map(|line| {
         let shortest = if is_text(line.1) { SECRET_BYTES_MIN } else { BINARY_WORD_BYTES_MIN };
         runs(line, u8::is_ascii_graphic)
@@ -91,7 +94,7 @@ fn phrases(read: Piece) -> impl Iterator<Item = Piece> {
     })
 }
 
-fn words(piece: Piece) -> impl Iterator<Item = Piece> {
+pub(super) fn words(piece: Piece) -> impl Iterator<Item = Piece> {
     runs(piece, u8::is_ascii_alphanumeric).filter(|(_, run)| run[0].is_ascii_alphanumeric())
 }
 
@@ -102,9 +105,9 @@ fn untagged_words(read: Piece) -> impl Iterator<Item = Piece> {
     long.map(|((at, offset), word)| ((at, offset + 1), &word[1..]))
 }
 
-/// The `serial`th made-up word of this length, if there are so many.
-fn made_up_word(mut serial: usize, length: usize, is_number: bool) -> Option<Vec<u8>> {
-    let mut word = vec![b'0'; length];
+/// The `serial`th made-up word of the model's length, if there are so many.
+fn made_up_word(mut serial: usize, model: &[u8]) -> Option<Vec<u8>> {
+    let (mut word, is_number) = (vec![b'0'; model.len()], model[0].is_ascii_digit());
     for byte in word[1..].iter_mut().rev() {
         (*byte, serial) = (b'0' + (serial % 10) as u8, serial / 10);
     }
@@ -127,17 +130,23 @@ fn by_contents<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<(&'a [u8], Ve
     places
 }
 
+pub(super) fn renamings<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<Patch> {
+    renamings_by(made_up_word, pieces)
+}
+
 /// Equal pieces stay equal and others stay different, so a reply still matches its query, and keys still fill a table.
 /// One byte that is repeated gives away nothing, and stays so that an operator can recognise an attack's filler.
-fn renamings<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<Patch> {
+pub(super) fn renamings_by<'a>(
+    make_up: fn(usize, &[u8]) -> Option<Vec<u8>>,
+    pieces: impl Iterator<Item = Piece<'a>>,
+) -> Vec<Patch> {
     let mut pieces = by_contents(pieces);
     let taken: HashSet<_> = pieces.iter().map(|it| it.0).collect();
     pieces.retain(|(bytes, _)| bytes.iter().any(|byte| *byte != bytes[0]));
     let mut serials = HashMap::new();
     let rename = |(bytes, places): (&[u8], _)| {
-        let shape @ (length, is_number) = (bytes.len(), bytes[0].is_ascii_digit());
-        let serials = serials.entry(shape).or_insert(1..);
-        let mut made = serials.map_while(|serial| made_up_word(serial, length, is_number));
+        let serials = serials.entry(make_up(0, bytes)).or_insert(1..);
+        let mut made = serials.map_while(|serial| make_up(serial, bytes));
         // A piece that would have been its own stand-in gives away nothing.
         let made = made.find(|it| it == bytes || !taken.contains(&it[..]))?;
         (made != bytes).then_some(Patch { places, bytes: made })
@@ -145,16 +154,15 @@ fn renamings<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<Patch> {
     pieces.into_iter().filter_map(rename).collect()
 }
 
-fn is_long_word(run: &[&Patch]) -> bool {
-    matches!(run, [one] if one.bytes.len() >= LONG_WORD_BYTES_MIN)
-}
-
 /// The position and the new contents of each read that these patches change.
 fn patched(draft: &Draft, patches: &[&Patch]) -> Vec<(usize, Bytes)> {
     let mut reads = BTreeMap::new();
     for Patch { places, bytes } in patches {
         for &(at, offset) in places {
-            let original = || draft.input(at).map(|it| it.to_vec()).unwrap_or_default();
+            let original = || match &draft.events[at] {
+                Event::Random { bytes } => bytes.to_vec(),
+                _ => draft.input(at).map(|it| it.to_vec()).unwrap_or_default(),
+            };
             let read = reads.entry(at).or_insert_with(original);
             read[offset..offset + bytes.len()].copy_from_slice(bytes);
         }
@@ -174,11 +182,11 @@ fn exchange(draft: &mut Draft, reads: &mut [(usize, Bytes)]) {
 }
 
 impl Search<'_, '_> {
-    pub(super) fn overwritten(
-        mut self,
+    pub(super) fn overwrite(
+        &mut self,
         transcript: Transcript,
         spare: Duration,
-    ) -> Result<Transcript, GaveUp> {
+    ) -> Result<(), GaveUp> {
         let (kept, start) = (&Vec::from_iter(0..transcript.events.len()), Instant::now());
         self.draft = Draft::new(transcript.events);
         self.draft.clock = transcript.clock;
@@ -189,8 +197,7 @@ impl Search<'_, '_> {
         }
         let shares =
             if self.has_several_senders(kept) { SEVERAL_SENDERS_SHARES } else { ONE_SENDER_SHARES };
-        self.overwrite_binary(kept, Limit::RowAfter(start + spare / shares))?;
-        Ok(self.draft.transcript(kept).0)
+        self.overwrite_binary(kept, Limit::RowAfter(start + spare / shares))
     }
 
     pub(super) fn has_several_senders(&self, kept: &[usize]) -> bool {
@@ -216,7 +223,7 @@ impl Search<'_, '_> {
         };
         let notes = Vec::from_iter(kept.iter().filter_map(certificate));
         for (at, _) in notes.iter().filter(|it| it.1 != notes[0].1) {
-            self.try_with(kept, vec![(*at, notes[0].1.clone())])?;
+            self.try_alone(kept, vec![(*at, notes[0].1.clone())], false)?;
         }
         Ok(())
     }
@@ -250,7 +257,7 @@ impl Search<'_, '_> {
         self.patch(kept, &renamings(texts.flat_map(words)), Limit::Off).map(drop)
     }
 
-    fn reads<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
+    pub(super) fn reads<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
         kept.iter().filter_map(|at| Some(((*at, 0), &self.draft.input(*at)?[..])))
     }
 
@@ -307,7 +314,12 @@ impl Search<'_, '_> {
 
     /// Applies each of `patches` that keeps the fault. Beyond `limit`, each further failure settles one read, whose own
     /// patches are then not tried. Returns whether it stayed within `limit`.
-    fn patch(&mut self, kept: &[usize], patches: &[Patch], limit: Limit) -> Result<bool, GaveUp> {
+    pub(super) fn patch(
+        &mut self,
+        kept: &[usize],
+        patches: &[Patch],
+        limit: Limit,
+    ) -> Result<bool, GaveUp> {
         let (mut needed, mut settled) = (HashMap::<_, usize>::new(), HashSet::new());
         let (mut row, mut is_cut_short) = (0, false);
         let parts = Vec::from_iter((0..patches.len()).map(|nth| vec![nth]));
@@ -329,7 +341,7 @@ impl Search<'_, '_> {
             if let (Ok(cpu), false) = (self.allowance(), run.is_empty()) {
                 self.replays.look_ahead(offer, cpu, |taken, run| {
                     let run = open(run);
-                    let ending = if is_long_word(&run) { Ending::Usual } else { self.ending };
+                    let ending = if run.len() == 1 { Ending::Usual } else { self.ending };
                     let mut reads = patched(&self.draft, &[open(taken), run].concat());
                     exchange(&mut self.draft, &mut reads);
                     let (transcript, _) = self.draft.transcript(kept);
@@ -340,7 +352,7 @@ impl Search<'_, '_> {
             let reads = patched(&self.draft, &run);
             let is_taken = match run[..] {
                 [] => true,
-                _ if is_long_word(&run) => self.try_patiently(kept, reads)?,
+                [_] => self.try_alone(kept, reads, offer.has_been_refused())?,
                 _ => self.try_with(kept, reads)?,
             };
             row = if is_taken { 0 } else { row + usize::from(run.len() == 1) };
@@ -357,19 +369,24 @@ impl Search<'_, '_> {
         Ok(settled.is_empty() && !is_cut_short)
     }
 
-    /// Like [`Search::try_with`], but it waits for a fault that comes later, as one may behind a wrong password.
-    fn try_patiently(
+    /// Like [`Search::try_with`], for a part that stays if this fails. So it waits for a fault that comes later, as one
+    /// may behind a wrong password. The part `is_suspect` if it is all that is left of a run that has failed.
+    fn try_alone(
         &mut self,
         kept: &[usize],
         reads: Vec<(usize, Bytes)>,
+        is_suspect: bool,
     ) -> Result<bool, GaveUp> {
         let ending = std::mem::replace(&mut self.ending, Ending::Usual);
-        let is_taken = self.try_with(kept, reads)?;
-        match (is_taken, ending) {
-            (true, Ending::Abrupt) => self.hasten(kept)?,
-            _ => self.ending = ending,
+        // That run's replay has been counted, and this one differs only in its ending.
+        let is_repeated = is_suspect && ending == Ending::Abrupt;
+        self.replays_left = self.replays_left.saturating_add(is_repeated.into());
+        let is_taken = self.try_with(kept, reads);
+        // If waiting made the difference, the fault now comes late in every replay.
+        if !(is_repeated && matches!(is_taken, Ok(true))) {
+            self.ending = ending;
         }
-        Ok(is_taken)
+        is_taken
     }
 
     /// Replaces these reads if the fault comes all the same. It must reach as far, since the evidence will be replayed

@@ -90,7 +90,7 @@ impl<'a> Offer<'a> {
     }
 
     /// Whether it has all that is left of a run that was refused.
-    fn has_been_refused(&self) -> bool {
+    pub fn has_been_refused(&self) -> bool {
         self.refused_end.is_some_and(|end| end <= self.range().end)
     }
 

@@ -63,12 +63,16 @@ impl Search<'_, '_> {
         };
         self.hasten(&kept)?;
         let needed = self.without_spare_lines(&kept);
-        self.overwritten(needed, left)
+        let kept = Vec::from_iter(0..needed.events.len());
+        self.overwrite(needed, left)?;
+        self.overwrite_checked_forms(&kept)?;
+        self.overwrite_random_bytes(&kept)?;
+        Ok(self.draft.transcript(&kept).0)
     }
 
     /// Most of the remaining replays lack the fault. If that comes before the clients leave, they need not wait for it.
     /// Among several senders they do, since a word that only speeds the fault may be a victim's.
-    pub(super) fn hasten(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+    fn hasten(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         if self.has_several_senders(kept) {
             return Ok(());
         }
