@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, Event, Fault, Transcript, Verdict};
 
+use super::REPLAY_PROCESSOR_MAX;
 use super::draft::Kept;
 use super::sweep::Offer;
 use crate::Sandbox;
@@ -102,7 +103,10 @@ impl<'scope, 'a> Replays<'scope, 'a> {
 
     /// Like [`Replays::play`], unless the same has been played lately. One attack may trip several faults, each of which
     /// has a search, and a hasty search that runs out of time is followed by a patient one.
-    pub fn recall(&mut self, transcript: &Transcript, ending: Ending, cpu: Duration) -> Played {
+    ///
+    /// The replay has its whole budget however near the deadline is, since a verdict need not show that it was cut short.
+    pub fn recall(&mut self, transcript: &Transcript, ending: Ending) -> Played {
+        let cpu = REPLAY_PROCESSOR_MAX;
         self.asked += 1;
         if transcript.events.len() > EVENTS_MAX {
             return self.play(transcript, ending, cpu);
@@ -112,17 +116,17 @@ impl<'scope, 'a> Replays<'scope, 'a> {
         let first =
             || Some(own.insert(self.play(transcript, ending, cpu)).clone()).filter(is_small);
         let remembered = slot.get_or_init(first).clone();
-        own.or(remembered.filter(|it| self.still_holds(it, cpu)))
+        own.or(remembered.filter(|it| self.still_holds(it)))
             .unwrap_or_else(|| self.play(transcript, ending, cpu))
     }
 
     /// A replay that lacks the fault makes a part stay, so it must lack it for a reason that cannot have passed.
-    fn still_holds(&self, played: &Played, cpu: Duration) -> bool {
-        let is_as_good = played.began >= self.began && played.cpu >= cpu;
+    fn still_holds(&self, played: &Played) -> bool {
+        let is_fresh = played.began >= self.began;
         match played.verdict {
             // Another fault may have ended the replay, and have been lifted since.
-            Verdict::Faulted(_) => is_as_good || self.has_fault(played),
-            Verdict::Abstained(Abstention::OverBudget) => is_as_good,
+            Verdict::Faulted(_) => is_fresh || self.has_fault(played),
+            Verdict::Abstained(Abstention::OverBudget) => is_fresh,
             Verdict::Abstained(Abstention::Unavailable) => false,
             Verdict::Abstained(Abstention::Inconclusive) | Verdict::Clean => true,
         }
@@ -133,7 +137,6 @@ impl<'scope, 'a> Replays<'scope, 'a> {
     pub fn look_ahead(
         &self,
         offer: Offer,
-        cpu: Duration,
         mut imagine: impl FnMut(&[usize], &[usize]) -> (Transcript, Ending),
     ) {
         if !self.is_quick || self.asked < SHORT_SEARCH_REPLAYS {
@@ -167,18 +170,18 @@ impl<'scope, 'a> Replays<'scope, 'a> {
             ];
             guesses.extend(next.into_iter().filter(|it| it.0 > 0.0 && !it.1.is_past_the_end()));
             if let Some(core) = (nth > 0 && slot.is_none()).then(Core::take).flatten() {
-                self.start(core, trials.add(key), (transcript, ending), cpu);
+                self.start(core, trials.add(key), transcript, ending);
             }
         }
     }
 
     /// If there is no thread for it, the slot stays empty until a search needs it.
-    fn start(&self, core: Core, slot: Slot, trial: (Transcript, Ending), cpu: Duration) {
+    fn start(&self, core: Core, slot: Slot, transcript: Transcript, ending: Ending) {
         let sandbox = self.sandbox;
         let work = move || {
             slot.get_or_init(|| {
                 let _core = core;
-                Some(play(sandbox, &trial.0, trial.1, cpu)).filter(is_small)
+                Some(play(sandbox, &transcript, ending, REPLAY_PROCESSOR_MAX)).filter(is_small)
             });
         };
         _ = Builder::new().name("replay".into()).spawn_scoped(self.scope, work);

@@ -150,8 +150,8 @@ impl Search<'_, '_> {
         if kept.is_empty() || self.failures.contains(&key) {
             return Ok(false);
         }
-        let cpu = self.spend_replay()?;
-        let played = self.replays.recall(&transcript, self.ending, cpu);
+        self.spend_replay()?;
+        let played = self.replays.recall(&transcript, self.ending);
         let reproduces = matches!(self.judge(played, &positions)?, Trial::Reproduced(_));
         self.failures.extend((!reproduces).then_some(key));
         Ok(reproduces)

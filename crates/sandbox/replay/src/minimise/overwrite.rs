@@ -338,8 +338,8 @@ impl Search<'_, '_> {
                 Vec::from_iter(run.filter(|it| open_read(it).is_some()))
             };
             let run = open(&offer.run());
-            if let (Ok(cpu), false) = (self.allowance(), run.is_empty()) {
-                self.replays.look_ahead(offer, cpu, |taken, run| {
+            if self.allowance().is_ok() && !run.is_empty() {
+                self.replays.look_ahead(offer, |taken, run| {
                     let run = open(run);
                     let ending = if run.len() == 1 { Ending::Usual } else { self.ending };
                     let mut reads = patched(&self.draft, &[open(taken), run].concat());

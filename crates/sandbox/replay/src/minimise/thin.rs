@@ -99,8 +99,8 @@ impl Search<'_, '_> {
     ) -> Result<(), GaveUp> {
         let parts = divide(self, kept);
         sweep(&parts, &self.secrets(&parts), |offer| {
-            if let Ok(cpu) = self.allowance() {
-                self.replays.look_ahead(offer, cpu, |taken, run| {
+            if self.allowance().is_ok() {
+                self.replays.look_ahead(offer, |taken, run| {
                     (self.draft.transcript(&without(kept, &[taken, run].concat())).0, self.ending)
                 });
             }
