@@ -27,7 +27,7 @@ On idle cores, [three of OpenSSL's bugs were late](../runs/cost-of-0.3.0.md#real
 
 We had expected threefold. But many guesses are wrong, and six replays at once were only 3.5 times as fast as one.
 
-**Cost.** A long search takes about twice the processor time, on up to four cores. A host with one or two cores plays nothing ahead. If a fault comes only now and then, a second search within 10 s finds the same evidence as the first.
+**Cost.** A long search takes about twice the processor time, on up to four cores. A host with one or two cores plays nothing ahead, nor does one whose server makes a thread or process for the request. The first version caused [two leaks](trial-is-believed-wrongly.md). If a fault comes only now and then, a second search within 10 s finds the same evidence as the first.
 
 **Why it is still open.** An attack that needs hundreds of replays still misses the 1 s for its confirmation. These were weighed, and not built:
 

@@ -8,4 +8,6 @@ Ids: clients-382. Open.
 
 **Cause.** `note_result` in `contain/input.c` records nothing for such a call. In the sandbox [it fails too](sockets-and-files-that-differ.md), since a Unix socket stores what TCP would drop.
 
+**Not built.** Recording zeros for the skipped bytes would be wrong for a server that peeks at its input and then skips it, since a read replaces the peek in the transcript.
+
 **Test.** `testing/known-bugs/run clients-382` is an expected failure.

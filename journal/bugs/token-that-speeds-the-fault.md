@@ -1,6 +1,6 @@
 # The evidence keeps a token without which the fault would only come later
 
-Ids: verdict-300, verdict-305. Partly fixed.
+Ids: verdict-300, verdict-305. Fixed.
 
 **Found by** an independent review of [the fix for late overwriting](overwriting-is-late.md), which caused it.
 
@@ -12,6 +12,6 @@ Ids: verdict-300, verdict-305. Partly fixed.
 
 **Cost.** With [the next fix](tagged-word-in-a-binary-read.md), Redis's five bugs took 0.16 to 0.79 s in two runs, against 0.14 to 0.54 s. Evidence with several senders is as slow to overwrite as before.
 
-**Still open** (verdict-305). On one shared connection, a shorter word or binary data stays if the server waits on a timer without it. Full replays for all evidence of several reads were tried, together with a slower form of the next fix. Redis then took up to 4.6 s on a loaded machine.
+**The rest** (verdict-305). On one shared connection, a shorter word or binary data still stayed if the server waited on a timer without it. So could a long word, if its trial equalled a shortened one that had failed. Full replays for everything fix that, but took Redis's slowest attack from 0.4 s to 1.1 s. Now each word or byte stays only after a full replay, and only trials of several at once end early. If waiting turns out to matter, those wait too. That attack then takes 0.5 to 0.6 s to minimise, against 0.33 s in the same runs, and OpenSSL's take as long as before.
 
 **Tests.** `recordings/token_that_speeds_the_fault.py` and `recordings/short_token_that_speeds_the_fault.py` in `testing/known-bugs/cases`.

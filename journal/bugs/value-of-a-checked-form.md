@@ -1,6 +1,6 @@
 # Evidence holds another client's value if the server checks its form
 
-Ids: verdict-382. Open.
+Ids: verdict-382. Partly fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,4 +8,10 @@ Ids: verdict-382. Open.
 
 **Cause.** `made_up_word` in `minimise/overwrite.rs` has one shape, a small letter or a digit and then digits. If the server refuses that, the word counts as needed. Binary bytes are overwritten in runs that can part a character, and a single byte of one is never valid. Words of under three bytes are not tried.
 
-**Test.** `testing/known-bugs/run verdict-382` is an expected failure.
+**Fix.** Two more steps follow the others, so they can only overwrite more. A word that has stayed gets a second stand-in, with capitals, small letters and digits in the same places. Then each run of whole UTF-8 characters that are not ASCII gets a stand-in of ASCII. Trying that form first was rejected, since it gives away the pattern of every password.
+
+**Cost.** One more replay for each such word that the fault needs, up to 64 for each sender.
+
+**Still open.** Punctuation inside a needed word stays, as does a value with a check digit. If all the reads are one sender's, a word of under eight bytes gets no second stand-in, since nearly all of those are the protocol's own.
+
+**Test.** `testing/known-bugs/run verdict-382` checks the fix, and is an expected failure for punctuation.

@@ -11,14 +11,15 @@ from rig.verdict import expect, open_bug
 SOURCE = r"""
 static void serve(int client) {
     char line[128] = "", header[4];
-    if (recv(client, SKIPS ? 0 : header, 4, SKIPS ? MSG_TRUNC : 0) == 4 && read(client, line, 100) > 0) plain_bug(line);
+    if (recv(client, SKIPS ? 0 : header, 4, SKIPS ? MSG_TRUNC : 0) != 4) return;
+    if (read(client, line, 100) > 0 && *line == '!') plain_bug(line);
 }
 """
 
 
 def is_signed(name, skips):
     detector = FreshDetector(name, SOURCE.replace("SKIPS", str(int(skips))))
-    assert not detector.server.serves(b"head" + b"!" * 40)
+    assert not detector.server.serves(b"head!" + b"x" * 40)
     return detector.signs(1)
 
 

@@ -1,17 +1,20 @@
 """An attack needs two records from other clients, whatever those hold. Each came on a connection of its own.
 
-Trigger: the server takes only capitals and digits, or only valid UTF-8.
-Control: the records are overwritten if it takes any text.
-Before the fix: the evidence held them.
+Trigger: the server takes only text in quotes, and the records are all punctuation.
+Control: the records are overwritten if it takes any text, only capitals and digits, only valid UTF-8, or only pairs of
+digits.
+Expected failure: the evidence holds the punctuation.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, fixed_bug
+from rig.verdict import expect, open_bug
 
 SOURCE = r"""
 static int count;
 static int is_any(unsigned char *text) { return 1; }
 static int is_account(unsigned char *text) { return !text[strspn(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789")]; }
+static int is_pairs(unsigned char *text) { return strspn(text, "0123456789 ") == 14; }
+static int is_quoted(unsigned char *text) { return *text == '"' && strchr(text + 1, '"'); }
 static int is_unicode(unsigned char *text) {
     while (*text) {
         if (*text >= 0x80 && *text < 0xc2) return 0;
@@ -40,8 +43,10 @@ def keeps(name, records):
     return not any(record[at : at + 12] in evidence for record in records for at in range(len(record) - 11))
 
 
-@fixed_bug("verdict-382")
+@open_bug("verdict-382")
 def case():
     assert keeps("any", [ACCOUNTS[0], PHRASES[0]])
-    expect(keeps("account", ACCOUNTS), "other clients' account numbers stay on the host")
-    expect(keeps("unicode", PHRASES), "other clients' text stays on the host")
+    assert keeps("account", ACCOUNTS)
+    assert keeps("unicode", PHRASES)
+    assert keeps("pairs", [b"06 92 34 56 79", b"07 98 76 54 31"])
+    expect(keeps("quoted", [b'"#$%&*+,-./:;<"', b'"=>?@[]^_{|}~#"']), "other clients' punctuation stays on the host")

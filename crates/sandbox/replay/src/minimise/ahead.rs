@@ -45,6 +45,8 @@ pub(super) struct Replays<'scope, 'a> {
     began: Instant,
     asked: usize,
     is_quick: bool,
+    /// Replays share the host's limit on tasks, and one that is refused a thread may seem to lack the fault.
+    has_cloned: bool,
 }
 
 /// A share of [`AHEAD_MAX`].
@@ -86,7 +88,8 @@ impl<'scope, 'a> Replays<'scope, 'a> {
         is_wanted: &'a dyn Fn(&Fault) -> bool,
         scope: &'scope Scope<'scope, 'a>,
     ) -> Self {
-        Self { sandbox, is_wanted, scope, began: Instant::now(), asked: 0, is_quick: false }
+        let (asked, is_quick, has_cloned) = Default::default();
+        Self { sandbox, is_wanted, scope, began: Instant::now(), asked, is_quick, has_cloned }
     }
 
     fn has_fault(&self, played: &Played) -> bool {
@@ -95,6 +98,7 @@ impl<'scope, 'a> Replays<'scope, 'a> {
 
     pub fn play(&mut self, transcript: &Transcript, ending: Ending, cpu: Duration) -> Played {
         let played = play(self.sandbox, transcript, ending, cpu);
+        self.has_cloned |= played.progress.has_cloned;
         if self.has_fault(&played) {
             self.is_quick = played.began.elapsed() < QUICK_REPLAY_MAX;
         }
@@ -139,7 +143,7 @@ impl<'scope, 'a> Replays<'scope, 'a> {
         offer: Offer,
         mut imagine: impl FnMut(&[usize], &[usize]) -> (Transcript, Ending),
     ) {
-        if !self.is_quick || self.asked < SHORT_SEARCH_REPLAYS {
+        if !self.is_quick || self.has_cloned || self.asked < SHORT_SEARCH_REPLAYS {
             return;
         }
         let mut guesses = vec![(1.0_f32, offer, Kept::new())];
@@ -181,7 +185,8 @@ impl<'scope, 'a> Replays<'scope, 'a> {
         let work = move || {
             slot.get_or_init(|| {
                 let _core = core;
-                Some(play(sandbox, &transcript, ending, REPLAY_PROCESSOR_MAX)).filter(is_small)
+                let played = play(sandbox, &transcript, ending, REPLAY_PROCESSOR_MAX);
+                Some(played).filter(|it| is_small(it) && !it.progress.has_cloned)
             });
         };
         _ = Builder::new().name("replay".into()).spawn_scoped(self.scope, work);

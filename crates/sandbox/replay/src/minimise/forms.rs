@@ -2,7 +2,8 @@
 
 use super::mask::SECRET_BYTES_MIN;
 use super::overwrite::{
-    LONG_WORD_BYTES_MIN, Limit, Piece, phrases, renamings, renamings_by, runs, words,
+    LONG_WORD_BYTES_MIN, Limit, Piece, is_text, lines, phrases, renamings, renamings_by, runs,
+    words,
 };
 use super::{GaveUp, Search};
 
@@ -23,7 +24,9 @@ fn word_like(mut serial: usize, model: &[u8]) -> Option<Vec<u8>> {
 
 /// Whether it has the form of the stand-ins that are tried first.
 fn looks_made_up(word: &[u8]) -> bool {
-    matches!(word[0], b'0' | b'a'..=b'z') && word[1..].iter().all(u8::is_ascii_digit)
+    word.len() >= SECRET_BYTES_MIN
+        && matches!(word[0], b'0' | b'a'..=b'z')
+        && word[1..].iter().all(u8::is_ascii_digit)
 }
 
 /// The runs of UTF-8 characters that are not ASCII. To overwrite a part of a character makes the whole text invalid.
@@ -40,9 +43,11 @@ fn foreign_words(((at, mut offset), read): Piece) -> impl Iterator<Item = Piece>
 impl Search<'_, '_> {
     /// One sender's short words are left out, since each is most likely the protocol's own, and would cost a replay.
     pub(super) fn overwrite_checked_forms(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
-        let shortest =
-            if self.has_several_senders(kept) { SECRET_BYTES_MIN } else { LONG_WORD_BYTES_MIN };
-        let words = self.reads(kept).flat_map(phrases).flat_map(words);
+        let shortest = if self.has_several_senders(kept) { 1 } else { LONG_WORD_BYTES_MIN };
+        let is_readable = |line: &Piece| is_text(line.1);
+        let (texts, others): (Vec<_>, Vec<_>) =
+            self.reads(kept).flat_map(lines).partition(is_readable);
+        let words = texts.into_iter().chain(others.into_iter().flat_map(phrases)).flat_map(words);
         let words = words.filter(|(_, word)| word.len() >= shortest && !looks_made_up(word));
         self.patch(kept, &renamings_by(word_like, words), Limit::PerSender)?;
         let patches = renamings(self.reads(kept).flat_map(foreign_words));

@@ -176,7 +176,7 @@ impl Search<'_, '_> {
     }
 
     fn judge(&mut self, played: Played, positions: &[usize]) -> Result<Trial, GaveUp> {
-        let Played { verdict, progress: Progress { played, answered }, cpu, .. } = played;
+        let Played { verdict, progress: Progress { played, answered, .. }, cpu, .. } = played;
         let is_wanted = self.replays.is_wanted;
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {

@@ -60,7 +60,7 @@ pub(super) enum Limit {
 /// A part of a read, with its place.
 pub(super) type Piece<'a> = (Place, &'a [u8]);
 
-fn is_text(read: &[u8]) -> bool {
+pub(super) fn is_text(read: &[u8]) -> bool {
     read.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
 }
 
@@ -77,7 +77,7 @@ pub(super) fn runs<Kind: PartialEq>(
 }
 
 /// A protocol of text may carry binary values, so each line of a read is text or binary by itself.
-fn lines(((at, offset), read): Piece) -> impl Iterator<Item = Piece> {
+pub(super) fn lines(((at, offset), read): Piece) -> impl Iterator<Item = Piece> {
     let ends = memmem::find_iter(read, LINE_END).chain([read.len()]);
     ends.scan(0, move |start, end| {
         let start = std::mem::replace(start, end + LINE_END.len());

@@ -265,7 +265,9 @@ impl Snapshot {
             if !imagined.is_empty() {
                 watch.world.set_imagined(imagined)?;
             }
-            player::play(watch, transcript, ending, progress, outlook)
+            let end = player::play(watch, transcript, ending, progress, outlook);
+            progress.has_cloned = watch.has_made_threads();
+            end
         })
     }
 

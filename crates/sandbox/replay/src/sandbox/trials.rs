@@ -32,7 +32,7 @@ pub struct Played {
     pub progress: Progress,
 }
 
-/// The first to ask plays the replay, and others wait for that. It is `None` if it was too large to keep.
+/// The first to ask plays the replay, and others wait for that. It is `None` if it was not fit to keep.
 pub type Slot = Arc<OnceLock<Option<Played>>>;
 
 #[derive(Default)]

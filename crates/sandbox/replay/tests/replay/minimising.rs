@@ -1,7 +1,8 @@
 //! A minimised transcript holds what its fault needs, and nothing of anyone else's.
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Clock, Event, Transcript};
@@ -351,6 +352,21 @@ fn a_trial_is_repeated_if_a_fault_that_has_since_been_lifted_ended_it() {
     assert_eq!(minimised_alone(&server, "other", &attack), [open(1), data(1, "other\n")]);
     is_lifted.store(true, Relaxed);
     assert_eq!(minimised_alone(&server, "boom", &attack), [open(1), data(1, "arm\nfire")]);
+}
+
+/// Replays share the host's limit on tasks.
+#[test]
+fn nothing_is_played_ahead_if_a_request_makes_a_thread() {
+    let (server, threads) = (Running::shaped("threads"), Arc::new(Mutex::new(HashSet::new())));
+    let players = threads.clone();
+    server.sandbox.follow_lifts(move |_| {
+        players.lock().unwrap().insert(std::thread::current().id());
+        false
+    });
+    let lines = String::from_iter((0..40).map(|nth| format!("quiet\nsecret{nth}\n")));
+    let attack = [open(1), data(1, &format!("arm\n{lines}heard 40"))];
+    assert!(!has_secret(&minimised_alone(&server, "boom", &attack)));
+    assert_eq!(threads.lock().unwrap().len(), 1);
 }
 
 mod known_bugs {
