@@ -2,7 +2,7 @@
 
 Trigger: the agent's idle workers have ended, its user may start no more tasks, and a client asks for a check.
 Control: before the limit, the same check is blocked.
-Expected failure: the check gets no answer, and the agent has died.
+Expected failure: the check gets no answer, and a release build of the agent has died.
 """
 
 import subprocess
@@ -39,6 +39,7 @@ def case():
 
     limit(1)
     code, reply = host.call(f"/v1/services/{host.service}/check", bug(1))
-    expect(code in (200, 503), f"the check gets an answer: {reply}")
+    # A debug build unwinds, and so outlives the panic. The two count as one expectation, which both builds break.
     limit(1000)
-    expect(eventually(lambda: host.blocks(bug(1))), "the host blocks the exploit once it can start threads again")
+    is_answered = code in (200, 503)
+    expect(is_answered and eventually(lambda: host.blocks(bug(1))), f"the check gets an answer, and later ones do: {reply}")
