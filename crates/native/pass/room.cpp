@@ -56,7 +56,8 @@ void Rooms::note(Function &copy, const Variables &frame) {
         auto *storage = cast<AllocaInst>(value);
         const bool sharesPlace = variable.place && variable.escapes && !hasTwin(variable, frame);
         if (!variable.isOpenArray && !sharesPlace) continue;
-        const uint32_t traits = (sharesPlace ? CORDON_SHARES_PLACE : 0) | (variable.isOpenArray ? 0 : CORDON_NEEDS_NO_ROOM);
+        const uint32_t traits = (sharesPlace ? CORDON_SHARES_PLACE : 0) | (variable.isOpenArray ? 0 : CORDON_NEEDS_NO_ROOM) |
+                                (variable.hasElements ? cordon_array_trait(0) : 0);
         IRBuilder<> builder(&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
         auto *handle = builder.Insert(GetElementPtrInst::Create(builder.getInt8Ty(), storage, builder.getInt64(0)));
         storage->replaceUsesWithIf(handle, [&](Use &use) { return use.getUser() != handle && !describesFrame(use); });

@@ -65,6 +65,10 @@ bool marksTopOfStack(const AllocaInst &variable) {
            });
 }
 
+bool hasElements(const Type *type) {
+    return (type->isArrayTy() && type->getArrayNumElements() > 1) || any_of(type->subtypes(), hasElements);
+}
+
 // The program may walk a section as an array.
 bool canBePadded(const GlobalVariable &global) {
     return !global.isDeclarationForLinker() && !global.hasSection() && !global.hasImplicitSection() &&
@@ -177,15 +181,17 @@ public:
         if (layout.offsets.empty()) return;
         SmallVector<cordon_variable> list;
         bool allAreSmall = true;
+        uint32_t traits = 0;
         for (const auto &[storage, offset] : layout.offsets) {
             const Variable &variable = variables.find(storage)->second;
+            if (variable.hasElements) traits |= cordon_array_trait(list.size());
             list.push_back(describe(variable.site, offset + variable.offset, variable.bytes));
             allAreSmall &= variable.isSmall;
         }
         maskAtStart = loadMask();
         Value *isAsked = allAreSmall ? maskHas(CORDON_RECORDS_VARIABLES) : builder.getTrue();
         if (allAreSmall) builder.SetInsertPoint(SplitBlockAndInsertIfThen(isAsked, builder.GetInsertPoint(), false));
-        add(list, layout.offsets.front().first, builder.getInt64(0), maskAtStart);
+        add(list, traits, layout.offsets.front().first, builder.getInt64(0), maskAtStart);
         hasAdded = isAsked;
     }
 
@@ -239,8 +245,8 @@ public:
         Instruction *next = variable.getNextNode();
         pad(variable, paddingBefore(variable), builder.CreateAdd(bytes, padding), next);
         builder.SetInsertPoint(next);
-        add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)}, &variable, bytes,
-            loadMask());
+        add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)},
+            isa<Constant>(count) ? 0 : cordon_array_trait(0), &variable, bytes, loadMask());
     }
 
     void followStack(CallBase &call) {
@@ -284,8 +290,8 @@ private:
         return {site.key, offset, bytes};
     }
 
-    void add(SmallVector<cordon_variable> list, Value *storage, Value *bytes, Value *mask) {
-        list.push_back({});
+    void add(SmallVector<cordon_variable> list, uint32_t traits, Value *storage, Value *bytes, Value *mask) {
+        list.push_back({0, traits, 0});
         tell("cordon_stack_add", {unit.addLayout(list), storage, bytes, frame(), mask}, /*isFrequent=*/true);
         hasAdded = builder.getTrue();
     }
@@ -353,6 +359,7 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
         variable.isPublished = reach >= Reach::Runtime || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
         variable.isOpenArray = reach != Reach::FixedOffsets && storage->getAllocatedType()->isArrayTy();
+        variable.hasElements = hasElements(storage->getAllocatedType());
         variables[storage] = std::move(variable);
     }
     sharePlaces(function, variables);

@@ -22,6 +22,8 @@ struct Variable {
     unsigned place = 0;
     // Whether it is an array on the stack that some access could overrun.
     bool isOpenArray = false;
+    // Whether it is a stack variable that is or holds an array of several elements.
+    bool hasElements = false;
     // Whether it is a stack variable that by itself is published only when that is asked for.
     bool isSmall = false;
     // Its function's instructions that run only after its scope has ended.

@@ -127,6 +127,7 @@ bool cordon_threads_visit(bool (*visit)(struct variables *, void *), void *conte
 struct search {
     const char *address;
     struct object *found;
+    bool *is_array; /* It may be null. */
 };
 
 /* ---- older.c */
@@ -396,6 +397,8 @@ enum { NAMED_ROOMS_MAX = 3, WIDE_GAPS_MAX = 2, NAMED_GAPS_MAX = 32 };
 /* Drops all but this many of the thread's oldest records, because the calls that made the others will not return. */
 void cordon_stack_keep(uint32_t count);
 bool cordon_find_variable(const char *address, struct object *found);
+/* The same, except for a variable that may only mark a place in its stack. */
+bool cordon_find_buffer(const char *address, struct object *found);
 bool cordon_find_in_any_thread(const char *address, struct object *found);
 bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);

@@ -18,11 +18,8 @@ static inline bool is_running_stack(struct slot slot) {
 }
 
 bool cordon_find_object(const char *address, struct object *found) {
-    if (in_heap(address)) {
-        /* A coroutine that copies its stack away starts at a scalar. */
-        bool is_variable = is_running_stack(slot_at(address)) && cordon_find_variable(address, found) && found->bytes > sizeof(long);
-        return is_variable || cordon_find_block(address, found);
-    }
+    if (in_heap(address))
+        return (is_running_stack(slot_at(address)) && cordon_find_buffer(address, found)) || cordon_find_block(address, found);
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
     if (cordon_find_request(address, found)) return true;
     if (in_shadow(address)) return false;

@@ -128,7 +128,7 @@ static bool search_finished(struct variables *owner, void *context) {
 }
 
 __attribute__((noinline)) bool cordon_find_finished(const char *address, struct object *found) {
-    return cordon_threads_visit(search_finished, &(struct search){address, found});
+    return cordon_threads_visit(search_finished, &(struct search){address, found, NULL});
 }
 
 static bool forget_finished(struct variables *variables, void *unused) {

@@ -308,6 +308,12 @@ static bool forget_if_other(struct variables *variables, void *unused) {
 
 void cordon_forget_other_threads(void) { cordon_threads_visit(forget_if_other, NULL); }
 
+static bool is_array(const struct cordon_variable *layout, const struct cordon_variable *variable) {
+    const uint32_t trait = cordon_array_trait(variable - layout);
+    while (variable->key) variable++;
+    return trait && (variable->offset & trait) == trait;
+}
+
 static bool search_record(const struct variable_frame *shared, const struct search *search) {
     struct variable_frame record;
     if (!read_record(shared, &record) || search->address < record.storage) return false;
@@ -316,6 +322,7 @@ static bool search_record(const struct variable_frame *shared, const struct sear
         uintptr_t offset = (uintptr_t)search->address - (uintptr_t)variable.start + CORDON_PAD_BEFORE;
         if (offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes) || !has_its_place(&record, each)) continue;
         *search->found = variable;
+        if (search->is_array) *search->is_array = is_array(record.layout, each);
         return true;
     }
     return false;
@@ -350,9 +357,16 @@ static bool search_list(struct variables *variables, void *context) {
 }
 
 bool cordon_find_variable(const char *address, struct object *found) {
-    return cordon_variables && search_list(cordon_variables, &(struct search){address, found});
+    return cordon_variables && search_list(cordon_variables, &(struct search){address, found, NULL});
+}
+
+/* A coroutine that copies its stack away starts at a scalar. */
+bool cordon_find_buffer(const char *address, struct object *found) {
+    bool is_array = false;
+    return cordon_variables && search_list(cordon_variables, &(struct search){address, found, &is_array}) &&
+           found->bytes > (is_array ? 1 : sizeof(long));
 }
 
 bool cordon_find_in_any_thread(const char *address, struct object *found) {
-    return cordon_threads_visit(search_list, &(struct search){address, found});
+    return cordon_threads_visit(search_list, &(struct search){address, found, NULL});
 }

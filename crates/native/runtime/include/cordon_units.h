@@ -58,6 +58,9 @@ struct cordon_variable {
 enum { CORDON_ROOM_BYTES = 32 << 10 };
 /* The `offset` at that layout's end has these. A variable that shares its place may move even if it is no array. */
 enum { CORDON_SHARES_PLACE = 1, CORDON_NEEDS_NO_ROOM = 2 };
+/* The `offset` at any layout's end can also say which of its first variables are arrays, however small. It is then no
+ * multiple of CORDON_GRANULE, and so never a variable's. */
+static inline uint32_t cordon_array_trait(uint64_t number) { return number < 29 ? 8U << number | 4 : 0; }
 /* Only this many of a layout's first variables have their scopes followed. */
 enum { CORDON_SCOPES_MAX = 64 };
 

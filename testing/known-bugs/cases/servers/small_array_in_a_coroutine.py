@@ -2,12 +2,12 @@
 
 Trigger: the coroutine's stack is from `malloc`.
 Control: it is blocked on a stack from `mmap`, and so is the overrun of an array of nine bytes on either.
-Expected failure: the guard allows it.
+Without the fix: the guard allows it.
 """
 
 from rig.fleet import LabFleet
 from rig.servers import command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <sys/mman.h>
@@ -30,7 +30,7 @@ static void do_MAPPED(char *s) {
 """
 
 
-@open_bug("cc-380")
+@fixed_bug("cc-380")
 def case():
     folder = command_server("tasks", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -346,3 +346,19 @@ fn a_call_is_checked_on_another_threads_array() {
         assert!(program.run("sprintf_just", Armed::For(by_site)).is_some(), "{flags}");
     }
 }
+
+#[test]
+fn a_small_array_has_bounds_on_a_stack_from_the_heap() {
+    for flags in ["-O0", "-O2"] {
+        let program = Folder::new().build(&format!("{flags} heap_stacks.c"));
+        for case in program.cases() {
+            if case.ends_with("_rightly") {
+                assert_eq!(program.run(&case, Armed::Fully), None, "{case}, {flags}");
+                continue;
+            }
+            let bug = program.name_of(&case);
+            let found = program.run(&case, Armed::For(bug)).map(|it| it.name);
+            assert_eq!(found, Some(bug), "{case}, {flags}");
+        }
+    }
+}
