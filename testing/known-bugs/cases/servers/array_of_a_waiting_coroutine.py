@@ -1,7 +1,8 @@
 """A coroutine lends a stack array to its scheduler, which overruns it at a place that a signature names.
 
 Trigger: the coroutine has yielded by `swapcontext` when the copy is made.
-Control: the request is blocked if the coroutine makes the same copy itself, after it has been resumed.
+Control: the request is blocked if the coroutine makes the same copy itself, after it has been resumed. It is allowed if
+the coroutine has been given up, and the copy fits in the memory that was its stack.
 Expected failure: the guard allows the request.
 """
 
@@ -27,10 +28,16 @@ static void run(int lends, char *s) {
     task.uc_link = &loop, given = s;
     makecontext(&task, (void *)greet, 1, !lends);
     swapcontext(&loop, &task);
+    if (lends == 2) {
+        /* The task is given up, and its memory becomes a buffer. */
+        for (lent = (char *)stack + (1 << 20) - 4096; lent + strlen(s) < (char *)stack + (1 << 20); lent += 8) fill();
+        return;
+    }
     if (lends) fill();
     swapcontext(&loop, &task);
 }
 static void do_OWN(char *s) { run(0, s); }
+static void do_REUSED(char *s) { run(2, s); }
 static void do_LENT(char *s) { run(1, s); }
 """
 LONG = b" " + b"!" * 30
@@ -42,4 +49,5 @@ def case():
     fleet.confirm(b"OWN" + LONG)
     host = fleet.hosts[-1]
     assert host.blocks(b"OWN" + LONG) and host.verdict(b"LENT ada")["verdict"] == "allow"
+    assert host.verdict(b"REUSED" + LONG)["verdict"] == "allow"
     expect(host.blocks(b"LENT" + LONG), "the guard blocks the variant")
