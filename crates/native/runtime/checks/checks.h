@@ -399,8 +399,6 @@ void cordon_stack_keep(uint32_t count);
 bool cordon_find_variable(const char *address, struct object *found);
 /* The same, except for a variable that may only mark a place in its stack. */
 bool cordon_find_buffer(const char *address, struct object *found);
-bool cordon_search_record(const struct variable_frame *record, const char *address, struct object *found);
-bool cordon_find_suspended(const char *address, struct object *found);
 bool cordon_find_in_any_thread(const char *address, struct object *found);
 bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);

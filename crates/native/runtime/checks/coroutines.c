@@ -74,22 +74,6 @@ static void restore(struct suspended *own, const char *stack_pointer, uint64_t c
     recycle_slot(slot_at(own));
 }
 
-bool cordon_find_suspended(const char *address, struct object *found) {
-    if (has_lock) return false;
-    bool is_found = false;
-    has_lock = true;
-    lock(&cordon_coroutines_lock);
-    for (size_t at = 0; !is_found && at < 1 << CONTEXT_BITS; at++) {
-        for (struct suspended *each = chains[at]; !is_found && each; each = each->next) {
-            for (uint32_t index = 0; !is_found && index < each->count; index++)
-                is_found = cordon_search_record(&each->list[index], address, found);
-        }
-    }
-    unlock(&cordon_coroutines_lock);
-    has_lock = false;
-    return is_found;
-}
-
 /* Compiled code calls these two around `swapcontext`, with the context that it saves. */
 void cordon_stack_suspend(const void *context, const char *stack_pointer) { set_aside(context, copy_records(context, stack_pointer, NULL)); }
 void cordon_stack_resume(const void *context, const char *stack_pointer) { restore(exchange(context, NULL), stack_pointer, 0); }

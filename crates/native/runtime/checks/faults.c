@@ -33,7 +33,6 @@ bool cordon_find_start(const struct cordon_site *site, const char *address, size
     enum { LENT_BYTES_MAX = 256 << 10 };
     if (cordon_find_object(address, found)) return true;
     if (in_heap(address) || !can_be_mapped(address)) return false;
-    if (site && roles_of(site->key) & SITE_OF_BOUNDS && cordon_switches_stacks && cordon_find_suspended(address, found)) return true;
     bytes = smaller(bytes, LENT_BYTES_MAX);
     bool may_be_marked = bytes && !(can_be_mapped(address + bytes - 1) && is_unmarked(address, bytes));
     return (may_be_marked || (site && roles_of(site->key) & SITE_OF_BOUNDS)) && cordon_find_in_any_thread(address, found);

@@ -328,10 +328,6 @@ static bool search_record(const struct variable_frame *shared, const struct sear
     return false;
 }
 
-bool cordon_search_record(const struct variable_frame *record, const char *address, struct object *found) {
-    return search_record(record, &(struct search){address, found, NULL});
-}
-
 /* Returns the first of `count` records whose frame lies below `address`. */
 static uint32_t first_below(const struct variable_frame *list, uint32_t count, const void *address) {
     uint32_t low = 0;
