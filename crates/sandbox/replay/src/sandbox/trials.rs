@@ -8,7 +8,7 @@ use cordon_native::{Transcript, Verdict};
 
 use super::player::{Ending, Progress};
 
-/// When this many are remembered, they are all forgotten.
+/// When this many are remembered, the older half are forgotten.
 const REMEMBERED_MAX: usize = 2048;
 /// A replay is remembered for this long.
 const AGE_MAX: Duration = Duration::from_secs(10);
@@ -49,7 +49,9 @@ impl Trials {
         let (mut slots, slot) =
             (self.0.lock().unwrap_or_else(PoisonError::into_inner), Slot::default());
         if slots.len() >= REMEMBERED_MAX {
-            slots.clear();
+            let mut times = Vec::from_iter(slots.values().map(|it| it.0));
+            let middle = *times.select_nth_unstable(REMEMBERED_MAX / 2).1;
+            slots.retain(|_, (made, _)| *made > middle);
         }
         slots.insert(key, (Instant::now(), slot.clone()));
         slot
