@@ -27,9 +27,21 @@ On idle cores, [three of OpenSSL's bugs were late](../runs/cost-of-0.3.0.md#real
 
 We had expected threefold. But many guesses are wrong, and six replays at once were only 3.5 times as fast as one.
 
+With the later fixes for leaks, `examples/run trial openssl DIR --seed 6211 --variants 35 --legitimate 10` passed four runs of four. The fleet had six cores of a machine whose other 26 were overloaded, and we had no idle one. The old figures are from one run with the corrected trial, which passed too.
+
+| Milliseconds until armed everywhere | 97854cde | Now |
+|---|---|---|
+| `long-name` | 459 | 480, 398, 515, 488 |
+| `many-protocols` | 543 | 599, 501, 654, 492 |
+| `long-list` | 3,512 | 1,675, 1,419, 1,789, 1,812 |
+| `stale-responders` | 4,163 | **2,044**, 1,670, **3,120**, **2,521** |
+| `unknown-psk-mode` | 1,115 | 1,089, 1,046, 982, 1,280 |
+
+In one run each, Redis took up to 844 ms, gearmand 391, memcached 226, `nginx-tls` 220 and dnsmasq 50. rsync was not measured again.
+
 **Cost.** A long search takes about twice the processor time, on up to four cores. A host with one or two cores plays nothing ahead, nor does one whose server makes a thread or process for the request. The first version caused [two leaks](trial-is-believed-wrongly.md). If a fault comes only now and then, a second search within 10 s finds the same evidence as the first.
 
-**Why it is still open.** An attack that needs hundreds of replays still misses the 1 s for its confirmation. These were weighed, and not built:
+**Why it is still open.** An attack that needs hundreds of replays still misses the 1 s for its confirmation, and can miss the 2 s. These were weighed, and not built:
 
 - Sharing the bytes out among cores would try each against input in which the others are still there. A password that is needed only while its user's name stays would then leave the host.
 - Skipping a trial that includes one that has failed would save only 11% of the replays.
