@@ -10,6 +10,6 @@ Ids: undo-382. Fixed.
 
 **The fix.** A checkpoint at an allocation remembers which return was being watched for the owner. A return to unchecked code from a deeper frame still commits, but it no longer ends the handler, and the remembered return is watched again.
 
-**The cost.** If a handler itself calls a library's loop, that loop's callbacks now count as the handler's work whether they allocate or not, until one reads from another client.
+**The cost.** The callbacks of a library's event loop then counted as the handler's work too. [The mend for that](librarys-loop-blames-its-client.md) leaves this bug in a request that has called `poll` or the like.
 
 **Tests.** `testing/known-bugs/run undo-382`, and `a_librarys_callback_does_not_end_the_request` and the scene after it, in `containment/owners.c`.

@@ -10,6 +10,6 @@ Ids: undo-381. Fixed.
 
 **The fix.** At start-up the runtime finds out whether `read`, `readv`, `recv`, `recvfrom`, `recvmsg` and `recvmmsg` all lead to the C library. If any does not, every such read gets the program's own buffer. A flag for memory that is in use would not have done: the staging memory lies in the log, which the other coroutines go on writing.
 
-**The cost.** It falls on any program with its own function of those names, or a preloaded one. A rewind there leaves zeros where the attack was read, in place of the older bytes. Each further read commits, and so such a program has no batches.
+**The cost.** It falls on any program with its own function of those names, or a preloaded one. Each further read commits, of a file too, and so such a program has no batches. In an independent test with a preloaded `readv`, a null pointer after a read of a file ended the worker, and an overrun that shared its turn was answered. Commit 97854cde contained both. A rewind also left zeros where the attack was read, so [one read at a time is staged again](foreign-read-leaves-zeros.md).
 
 **Test.** `testing/known-bugs/run undo-381`.

@@ -16,7 +16,6 @@ Ids: user-280. Fixed.
 | `memccpy`, `pthread_mutexattr_init`, `pthread_mutexattr_settype` | Its target | Saves the bytes that it will write |
 | Both forms of `strerror_r` | Its target, and the cache of translations | Finds the length by a trial, and pauses |
 | `regexec` | The groups, and the expression's cache of states, under its lock | Saves the groups, and pauses |
-| `tzset` | The zone's tables, as `localtime` does | Pauses |
 | `lseek` | A file's position | Commits, unless a rewind would close the file |
 | `pthread_mutex_init`, `pthread_rwlock_init`, `pthread_cond_init` | The lock | Commits, unless it is in one of the request's last eight new blocks |
 
@@ -27,6 +26,8 @@ Ids: user-280. Fixed.
 | `pthread_spin_lock` | It is a lock, whose releases nothing counts. So Icecast's requests still commit |
 | `pthread_mutex_destroy`, and a lock that is made on the stack | A rewind may have to take that lock back |
 | `dirname`, POSIX `basename` | We listed them, and took them off again. Saving a wild path crashed at another site than the call did, so a signature would have missed it |
+| `tzset` | We listed it, and took it off again. [A rewind kept the attack's time zone](rewind-keeps-a-time-zone.md) |
+| `regexec` and `strerror_r`, if the program has its own `malloc` | [A rewind freed what they had kept](rewind-frees-a-matchers-states.md) |
 | `getnameinfo` | It may load modules and ask a name server |
 | `getcwd`, `realpath`, `readlink`, `gethostname`, `uname`, `sigemptyset`, `sigaddset` | No server was seen to end for them, and we did not review them |
 

@@ -35,7 +35,7 @@ const Row Rows[] = {
     // Only with the commands that `effectsOfCall` accepts.
     {{Effect::None}, "BIO_ctrl:pilp"},
     {{Effect::None, NoArgument, NoArgument, true},
-     "strerror strerrordesc_np syslog vsyslog __syslog_chk pcre2_match_8 gai_strerror fnmatch tzset "
+     "strerror strerrordesc_np syslog vsyslog __syslog_chk pcre2_match_8 gai_strerror fnmatch "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
     {{Effect::Helper, NoArgument, NoArgument, true, "static_date"}, "localtime gmtime"},
     {{Effect::Helper, NoArgument, NoArgument, true, "static_date_text"}, "ctime asctime"},

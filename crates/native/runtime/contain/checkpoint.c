@@ -152,7 +152,7 @@ void cordon_undo_leave(struct frame *frame) {
     if (undo->pauses) return; /* A signal handler may run on a stack of its own. */
     bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
     bool logged = expected && cordon_is_clone(frame->return_address);
-    if (expected && !logged && undo->owned && (uintptr_t)&frame->return_address < undo->handler_top) {
+    if (expected && !logged && undo->owned && !undo->has_waited && (uintptr_t)&frame->return_address < undo->handler_top) {
         /* This is a callback, from a library that the handler has called. */
         cordon_undo_commit();
         cordon_undo_log.inverted_top = ~undo->handler_top;

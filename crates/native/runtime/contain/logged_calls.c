@@ -7,6 +7,7 @@
 #include <setjmp.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
@@ -167,9 +168,15 @@ void cordon_undo_copy_through(char *to, const char *from, int last, size_t capac
     cordon_undo_save(to, found ? (size_t)(found + 1 - from) : capacity);
 }
 
+/* If the program has its own allocator, a rewind would put that back, and so free what a paused call has kept. */
+static void before_keeping_memory(void) {
+    if (cordon_undo_open() && cordon_is_compiled((const char *)malloc)) cordon_undo_commit();
+}
+
 /* The two forms of `strerror_r` differ in whether they copy the text of a known error. */
 static void save_error_text(int error, char *to, size_t capacity, bool copies_known) {
     char trial[256];
+    before_keeping_memory();
     if (!cordon_undo_open()) return;
     const int saved_errno = errno;
     cordon_undo_pause();
@@ -186,6 +193,7 @@ void cordon_undo_copy_error(int error, char *to, size_t capacity) { save_error_t
 /* The expression is older than the checkpoint, since `regcomp` commits. It keeps the states that a match adds to it. */
 void cordon_undo_match(const regex_t *expression, const char *text, size_t count, regmatch_t *groups) {
     (void)text;
+    before_keeping_memory();
     if (!cordon_undo_open() || !expression || expression->no_sub) return;
     count > LOG_BYTES ? cordon_undo_commit() : cordon_undo_save(groups, count * sizeof *groups);
 }

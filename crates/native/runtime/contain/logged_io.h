@@ -25,7 +25,7 @@ void cordon_note_opening(int descriptor, bool reads);
 /* Returns false, with `errno` set, if the write must fail. */
 bool cordon_before_write(int descriptor);
 /* The program or a library has its own `recv` or the like. That may run other coroutines while it has the buffer, so it is
- * never given the thread's staging memory. */
+ * never given the log's memory. */
 extern bool cordon_has_foreign_reads;
 /* If this read can be undone, returns memory to read into. `cordon_unstage` then logs exactly the bytes that arrived. */
 char *cordon_staging_for_read(int descriptor, size_t capacity, int flags);

@@ -55,7 +55,7 @@ static int receive(struct call call, void *session, void *buffer, int capacity, 
     int length = read_paused(call, session, staged ? staged : buffer, capacity);
     cordon_undo.repeatable = cordon_undo.redo.sequel.is_whole = false;
     if (continues && (length <= 0 || !starts_request(descriptor))) return cordon_unstage(buffer, staged, length), length;
-    if (staged && length > 0) cordon_deliver_input(&(struct iovec){buffer, capacity}, staged, length);
+    if (staged) cordon_deliver_input(&(struct iovec){buffer, capacity}, staged, length > 0 ? length : 0);
     cordon_undo_commit();
     if (!cordon_input_rewound(descriptor, length > 0, caller)) {
         /* OpenSSL could not explain a read that fails for now. */

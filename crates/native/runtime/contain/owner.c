@@ -157,6 +157,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
     undo->verdict = undo->redo.clears_inputs ? CLEARED : UNJUDGED;
     undo->owned_by_loop = is_loop(caller);
     undo->handler_top = 0;
+    undo->has_waited = false;
     undo->owner = descriptor;
     undo->owner_connection = source->connection;
     undo->owner_input_ns = cordon_serving.recorded_ns;

@@ -70,30 +70,44 @@ void cordon_unstage(void *buffer, const char *staged, ssize_t length) {
 /* ---- The read that takes a checkpoint comes before it, so what that displaces is kept apart from the log. */
 
 static __thread size_t displaced_bytes;
+static __thread const void *displaced_from;
 
 static size_t least(size_t one, size_t other) { return one < other ? one : other; }
 
+/* Only one of a thread's foreign reads is staged at a time, in memory that nothing else writes. */
+static char *lend(void) {
+    const bool is_free = cordon_undo.loan == NOT_LENT;
+    cordon_undo.loan = is_free ? LENT : LENT_TO_COROUTINE;
+    return is_free ? cordon_undo.memory + LENT_OFFSET : NULL;
+}
+
 char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
     displaced_bytes = 0;
-    if (!cordon_undo_wanted() || capacity > STAGED_BYTES_MAX || cordon_has_foreign_reads) return NULL;
+    if (!cordon_undo_wanted() || capacity > STAGED_BYTES_MAX) return NULL;
     const struct descriptor *entry = cordon_descriptor_classified(descriptor);
     /* With MSG_TRUNC, TCP counts bytes that it does not store. */
     bool may_be_undone = entry && (entry->role == ROLE_DATAGRAM || (is_connection(entry) && !(flags & MSG_TRUNC)));
-    return may_be_undone && cordon_undo_begin() ? cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX : NULL;
+    if (!may_be_undone || !cordon_undo_begin()) return NULL;
+    return cordon_has_foreign_reads ? lend() : cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX;
 }
 
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length) {
-    char *displaced = cordon_undo.memory + DISPLACED_OFFSET;
+    /* A coroutine may have moved to a thread that has no log. */
+    char *displaced = cordon_undo.memory ? cordon_undo.memory + DISPLACED_OFFSET : NULL;
+    displaced_from = length ? parts->iov_base : NULL;
     for (size_t at = 0; at < length; at += parts++->iov_len) {
-        memcpy(displaced + at, parts->iov_base, least(parts->iov_len, length - at));
+        if (displaced) memcpy(displaced + at, parts->iov_base, least(parts->iov_len, length - at));
         memcpy(parts->iov_base, staged + at, least(parts->iov_len, length - at));
     }
-    displaced_bytes = length;
+    displaced_bytes = displaced ? length : 0;
+    if (displaced && staged == cordon_undo.memory + LENT_OFFSET) cordon_undo.loan = NOT_LENT;
 }
 
 /* If the read began while the program was dormant, the old bytes are unknown, and zeros at least end a text. */
 void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length) {
     const char *displaced = cordon_undo.memory + DISPLACED_OFFSET;
+    /* They may be another coroutine's. */
+    if (cordon_has_foreign_reads && length && (parts->iov_base != displaced_from || length > displaced_bytes)) displaced_bytes = 0;
     for (size_t at = 0; at < length; at += parts++->iov_len) {
         size_t from = kept > at ? kept - at : 0, to = least(parts->iov_len, length - at);
         if (from >= to) continue;

@@ -26,7 +26,8 @@ enum {
     READINGS_BYTES_MAX = 64 << 10,
     DISPLACED_OFFSET = READINGS_OFFSET + READINGS_BYTES_MAX,
     STAGED_BYTES_MAX = LOG_BYTES / 8,
-    SHOWN_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
+    LENT_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
+    SHOWN_OFFSET = LENT_OFFSET + STAGED_BYTES_MAX,
     SHOWN_BYTES = 640 << 10,
     ACTIONS_OFFSET = SHOWN_OFFSET + SHOWN_BYTES,
     /* Each read of a batch peeks at its client's earlier bytes again, and a repeated run may spin on one that fails. */
@@ -180,9 +181,11 @@ struct redo {
 };
 
 struct undo {
-    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced, the
-     * variables that others may see, and the actions. */
+    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced, what
+     * a foreign read is lent, the variables that others may see, and the actions. */
     char *memory;
+    /* Whether a foreign read has that part, and whether the thread has begun another read meanwhile. */
+    enum { NOT_LENT, LENT, LENT_TO_COROUTINE } loan;
     struct action *actions;
     size_t action_count;
     size_t deferred_bytes;
@@ -237,6 +240,7 @@ struct undo {
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
     /* The outermost return that was watched for the owner before a later checkpoint. Its handler runs until then at least. */
     uintptr_t handler_top;
+    bool has_waited; /* For any descriptor, since the owner's input. A library that does so may be an event loop. */
     /* The frames that last waited for events. What they call is an event handler. */
     struct frame *loop_frames[LOOP_FRAMES_MAX];
     void *loop_returns[LOOP_FRAMES_MAX];

@@ -7,29 +7,32 @@
 #include <sys/select.h>
 
 #include "../contain/next.h"
+#include "../contain/undo.h"
 #include "waits.h"
 
+#define WAIT(call) (cordon_undo.has_waited = true, THEN_POLL(call))
+
 WRAPPER int poll(struct pollfd *watched, nfds_t count, int timeout) {
-    return THEN_POLL(NEXT(poll)(watched, count, timeout));
+    return WAIT(NEXT(poll)(watched, count, timeout));
 }
 
 WRAPPER int ppoll(struct pollfd *watched, nfds_t count, const struct timespec *timeout, const sigset_t *mask) {
-    return THEN_POLL(NEXT(ppoll)(watched, count, timeout, mask));
+    return WAIT(NEXT(ppoll)(watched, count, timeout, mask));
 }
 
 WRAPPER int select(int count, fd_set *readable, fd_set *writable, fd_set *urgent, struct timeval *timeout) {
-    return THEN_POLL(NEXT(select)(count, readable, writable, urgent, timeout));
+    return WAIT(NEXT(select)(count, readable, writable, urgent, timeout));
 }
 
 WRAPPER int pselect(int count, fd_set *readable, fd_set *writable, fd_set *urgent, const struct timespec *timeout,
                     const sigset_t *mask) {
-    return THEN_POLL(NEXT(pselect)(count, readable, writable, urgent, timeout, mask));
+    return WAIT(NEXT(pselect)(count, readable, writable, urgent, timeout, mask));
 }
 
 WRAPPER int epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout) {
-    return THEN_POLL(NEXT(epoll_wait)(watcher, events, capacity, timeout));
+    return WAIT(NEXT(epoll_wait)(watcher, events, capacity, timeout));
 }
 
 WRAPPER int epoll_pwait(int watcher, struct epoll_event *events, int capacity, int timeout, const sigset_t *mask) {
-    return THEN_POLL(NEXT(epoll_pwait)(watcher, events, capacity, timeout, mask));
+    return WAIT(NEXT(epoll_pwait)(watcher, events, capacity, timeout, mask));
 }

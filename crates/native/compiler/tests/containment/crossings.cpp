@@ -133,7 +133,6 @@ const work works[] = {
     WORK(add(fnmatch("?[[:alpha:]]", "\xc3\xa9x", 0))),
     WORK(add(localtime(&moment)->tm_hour, gmtime(&moment)->tm_hour), addText(ctime(&moment)), addText(asctime(&state.date))),
     WORK(addText(inet_ntoa({1}))),
-    WORK(tzset(), addText(tzname[1])),
     WORK(addText(strerror_r(EPIPE, OUT, 100)), addText(strerror_r(9999, OUT, 100)), addText(strerror_r(9999, OUT + 100, 4))),
     WORK(add(__xpg_strerror_r(EPIPE, OUT, 50), __xpg_strerror_r(9999, OUT + 50, 50), __xpg_strerror_r(EPIPE, OUT + 100, 4))),
     WORK(add(regexec(withGroups, TEXT, 6, (regmatch_t *)OUT, 0), regexec(withGroups, "\xc3\xa9", 0, nullptr, 0))),

@@ -1,0 +1,17 @@
+# A rewind zeroes stored data if a library has its own `read`
+
+Ids: undo-401, undo-405. Partly fixed.
+
+**Found by** an independent test of fixes to the runtime. It came with [the fix for coroutines](coroutines-share-staged-input.md).
+
+**How it showed.** A server read an update straight into its stored record. A preloaded library defined `readv`, and only passed the call on. The update was an attack, and after the rewind every client got an empty record. Commit 97854cde kept the record. Release 0.2.0 left the attack's bytes in it.
+
+**Cause.** No read of such a program was staged, so the bytes that it displaced were unknown.
+
+**The fix.** Each thread has a part of its memory that nothing else writes, and lends that to one such read at a time. A rewind takes displaced bytes only if they came from the same buffer.
+
+**The cost.** Each thread reserves 2 MB more of address space. If it ends while a coroutine has that part and another has read since, its log stays mapped.
+
+**What is left** is undo-405. A read still leaves zeros if it begins while another coroutine of its thread waits in one, or after a jump out of one. We did not build a part for each read: thousands of waiting coroutines would each need a mapping. And every read of such a program still commits, so a null pointer after a read of a file ends its worker.
+
+**Tests.** `testing/known-bugs/run undo-401 undo-381`. `undo-405` is an expected failure.
