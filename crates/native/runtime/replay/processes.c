@@ -1,8 +1,11 @@
 /* The server's forks and signals. */
 #include "replay.h"
 
+#include <dlfcn.h>
 #include <linux/capability.h>
+#include <pthread.h>
 #include <sched.h>
+#include <threads.h>
 #include <unistd.h>
 
 void set_signal_mask(uint64_t mask) { RAW(rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask); }
@@ -35,6 +38,28 @@ static long check_isolation(long flags) { return flags && !is_privileged(CAP_SYS
 
 static long answer_unshare(const struct call *call) { return call->args[0] & ~ISOLATING ? -ENOSYS : check_isolation(call->args[0]); }
 
+/* The supervisor ends a replay at its own limit on tasks, so this error is the host's, and no real server's. */
+static void note_if_host_is_full(long error) {
+    if (error == EAGAIN) tell(MESSAGE_REFUSED, SYS_clone, REFUSED_BY_HOST, -1);
+}
+
+/* A new thread is not diverted. These also fail for a stack that is too large, but then with another `errno`. */
+EXPORTED int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*work)(void *), void *argument) {
+    static __typeof__(&pthread_create) real;
+    if (!real) real = dlsym(RTLD_NEXT, "pthread_create");
+    const int result = real(thread, attributes, work, argument);
+    if (result == EAGAIN) note_if_host_is_full(errno);
+    return result;
+}
+
+EXPORTED int thrd_create(thrd_t *thread, thrd_start_t work, void *argument) {
+    static __typeof__(&thrd_create) real;
+    if (!real) real = dlsym(RTLD_NEXT, "thrd_create");
+    const int result = real(thread, work, argument);
+    if (result != thrd_success) note_if_host_is_full(errno);
+    return result;
+}
+
 static long answer_fork(const struct call *call) {
     const long *args = call->args;
     const long isolation = call->number == SYS_clone ? args[0] & (ISOLATING | CLONE_NEWPID) : 0;
@@ -53,6 +78,7 @@ static long answer_fork(const struct call *call) {
     RAW(rt_sigprocmask, SIG_BLOCK, &(uint64_t){UINT64_MAX}, &mask, sizeof mask);
     do result = plain ? RAW(clone, SIGCHLD) : RAW(clone, args[0] & ~isolation, args[1], args[2], args[3], args[4]);
     while (result == -EINTR);
+    note_if_host_is_full(-result);
     result = finish_fork(child, result);
     set_signal_mask(mask);
     if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);

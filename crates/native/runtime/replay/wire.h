@@ -47,6 +47,9 @@ enum message_kind {
     MESSAGE_REFUSED = 32,   /* The system call `number` has failed, where a real machine might have made it. */
 };
 
+/* The `id` of MESSAGE_REFUSED, if this host has no room just now. */
+enum { REFUSED_BY_HOST = 1 };
+
 /* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
 enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4 };
 

@@ -17,7 +17,7 @@ use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{
     Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_UNKNOWN, Kind, Message,
-    NEEDS_FREE_NAME, Word, World,
+    NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
 };
 use crate::Harness;
 
@@ -435,6 +435,11 @@ impl Watch {
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
+            (Kind::Refused, _) if id == REFUSED_BY_HOST => {
+                return Err(
+                    io::Error::other("this host allows no further thread or process").into()
+                );
+            }
             (Kind::Exec | Kind::Refused, _) => {
                 let is_exec = kind == Kind::Exec;
                 self.heard.refused.get_or_insert(if is_exec {

@@ -72,6 +72,8 @@ pub struct Answer {
     pub ran_plainly: bool,
 }
 
+/// An `id` of [`Kind::Refused`].
+pub const REFUSED_BY_HOST: u64 = 1;
 /// A `number` of [`Kind::Missing`].
 pub const NEEDS_FREE_NAME: u32 = 3;
 
