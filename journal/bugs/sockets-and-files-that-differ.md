@@ -1,6 +1,6 @@
 # Some results of sockets and files still differ in the sandbox
 
-Ids: verdict-383. Fixed. Ids: verdict-371. Open.
+Ids: verdict-383, verdict-404. Fixed. Ids: verdict-371. Open.
 
 **Found by** an independent test of protected servers.
 
@@ -8,8 +8,10 @@ Ids: verdict-383. Fixed. Ids: verdict-371. Open.
 
 **Cause.** `replay/sockets.c` passed a read's flags to a Unix socket, and had one number for every port that the kernel would choose. A file is copied when it is first opened for writing, and again for each replay.
 
-**Fix.** Those two flags have their meaning for TCP and UDP, in `recvmsg` too. Each socket has a port of its own. A written file keeps its first device and inode for as long as it has a name. A stored build needs `cordon upgrade`.
+**Fix.** Those two flags have their meaning for TCP and UDP, in `recvmsg` too. Each socket has a port of its own. A written file keeps its first device and inode. A stored build needs `cordon upgrade`.
+
+**Wrong at first, verdict-404.** Those numbers were kept with the file's name, so an open file lost them when it was deleted or replaced. An independent test of the fix got a false signature from that. They are now kept with each copy.
 
 **What remains, verdict-371.** Of 80 such comparisons, these also had a fault in the replay alone: `getsockname` of a bound address or path, the file of a bound Unix socket, a second `bind` of one port, a connection or a datagram to the server's own socket, a datagram of 70,000 bytes, `SO_RCVLOWAT`, invalid values of TCP's options, `shm_nattch` after a fork, a thread's processor time across a sleep, `readlink` of `/proc/self/fd`, and `pthread_getattr_np` of the first thread. No fix has been tried for them.
 
-**Test.** The case `sockets_and_files_that_differ.py`. The expected failure is `rarer_results_that_differ.py`.
+**Test.** The cases `sockets_and_files_that_differ.py` and `unlinked_file_changes_its_inode.py`. The expected failure is `rarer_results_that_differ.py`.

@@ -7,6 +7,8 @@
 #include <sys/mman.h>
 
 enum { CHANGES_MAX = 1024, SHARED_FILES_MAX = 32 };
+/* Each packed file is copied once, and each of the snapshot's descriptors once more. */
+enum { COPIES_MAX = CHANGES_MAX + 2 * SERVER_DESCRIPTORS };
 
 static struct table {
     unsigned count;
@@ -14,6 +16,11 @@ static struct table {
     /* A descriptor is valid in every process of a replay only if it was made before they parted. */
     unsigned spare_files_taken;
     int spare_files[SHARED_FILES_MAX];
+    unsigned copy_count;
+    struct copy {
+        ino_t inode, first_inode;
+        dev_t first_device;
+    } copies[COPIES_MAX];
     struct change changes[CHANGES_MAX];
 } own_table, *table = &own_table;
 
@@ -42,15 +49,6 @@ static void release(int descriptor) {
     if (!is_shared()) RAW(close, descriptor);
 }
 
-static struct identity identity_of(int descriptor) {
-    const struct change *change;
-    for (unsigned at = 0; (change = change_at(at)); at++)
-        if (change->kind == WRITTEN && change->descriptor == descriptor) return change->identity;
-    struct stat status = {0};
-    RAW(fstat, descriptor, &status);
-    return (struct identity){status.st_dev, status.st_ino};
-}
-
 long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode) {
     note_if_watched(path);
     struct change *change = change_of(path);
@@ -61,7 +59,6 @@ long record_change(const char *path, enum change_kind kind, int descriptor, mode
     }
     const int replaced = change->kind == WRITTEN ? change->descriptor : -1;
     change->date.is_set &= replaced == descriptor;
-    if (kind == WRITTEN) change->identity = identity_of(descriptor);
     change->descriptor = descriptor;
     change->mode = S_ISLNK(mode) ? mode : mode & ALLPERMS;
     table->has_links |= S_ISLNK(mode);
@@ -107,6 +104,24 @@ int store_file(long descriptor) {
     return table->spare_files[spare];
 }
 
+void show_first_identity(struct stat *status) {
+    for (unsigned at = 0; at < table->copy_count && at < COPIES_MAX; at++) {
+        const struct copy *copy = &table->copies[at];
+        if (copy->inode != status->st_ino) continue;
+        status->st_ino = copy->first_inode, status->st_dev = copy->first_device;
+        return;
+    }
+}
+
+void note_copy(long original, long copy) {
+    struct stat from = {0}, to = {0};
+    if (RAW(fstat, original, &from) < 0 || RAW(fstat, copy, &to) < 0) return;
+    if (!from.st_nlink) show_first_identity(&from);
+    const unsigned at = __atomic_fetch_add(&table->copy_count, 1, __ATOMIC_RELAXED);
+    if (at >= COPIES_MAX) give_up("copy so many files");
+    table->copies[at] = (struct copy){to.st_ino, from.st_ino, from.st_dev};
+}
+
 bool can_spare_file(void) { return table->count < CHANGES_MAX / 8 && table->spare_files_taken < SHARED_FILES_MAX / 2; }
 
 void share_changes(void) {
@@ -115,6 +130,7 @@ void share_changes(void) {
     struct table *shared = (struct table *)must(address, "share its files");
     for (size_t at = 0; at < SHARED_FILES_MAX; at++) shared->spare_files[at] = store_file(-1);
     for (const struct change *change; (change = change_at(shared->count));) shared->changes[shared->count++] = *change;
+    memcpy(shared->copies, table->copies, (shared->copy_count = table->copy_count) * sizeof *table->copies);
     shared->has_links = table->has_links;
     table = shared;
 }

@@ -160,6 +160,7 @@ static void renew_object(struct descriptor *first) {
     int ends[2] = {-1, -1};
     bool used[2] = {false, false};
     must(create(first, ends), "renew a descriptor");
+    if (first->kind == MEMORY_FILE) note_copy(first->number, ends[0]);
     for (struct descriptor *it = first; it < after_last; it++) {
         if (!same_object(it, first) || used[it->end]) continue;
         used[it->end] = true;

@@ -106,9 +106,9 @@ static long answer_stat(const struct call *call) {
     if (result < 0) return result;
     struct stat *status = (struct stat *)rest[0];
     const bool is_in_memory = (S_ISREG(status->st_mode) || S_ISLNK(status->st_mode)) && status->st_nlink == 0;
-    const struct change *written = is_in_memory ? describe_memory_file(status) : NULL;
+    if (is_in_memory) describe_memory_file(status);
     disguise_random_device(status);
-    if (written) status->st_dev = written->identity.device, status->st_ino = written->identity.inode;
+    if (is_in_memory) show_first_identity(status);
     status->st_uid = status->st_gid = S_ISCHR(status->st_mode) ? 0 : first_user;
     status->st_atim = status->st_ctim = status->st_mtim;
     return 0;

@@ -153,7 +153,7 @@ long stat_descriptor(int descriptor, struct stat *status) {
     return with_mode(path ? change_of(path) : NULL, status);
 }
 
-const struct change *describe_memory_file(struct stat *status) {
+void describe_memory_file(struct stat *status) {
     const char *path = path_of(-1, status);
     const struct change *first = path ? change_of(path) : NULL, *change;
     status->st_mtim = timespec_of(started_ns());
@@ -162,7 +162,6 @@ const struct change *describe_memory_file(struct stat *status) {
         status->st_nlink++;
         if (change->date.is_set && change->date.size == status->st_size) status->st_mtim = change->date.time;
     }
-    return first;
 }
 
 void set_date(const struct stat *status, struct timespec time) {
@@ -226,12 +225,11 @@ static long open_folder(const char *path, int flags) {
 static long store_path(const char *path, bool is_kept, mode_t mode) {
     const long original = change_of(path) ? -1 : open_unchanged(path, O_RDONLY);
     const int copy = store_file(is_kept ? original : -1);
+    note_copy(original, copy);
     struct stat from = {0}, to = {0};
     if (RAW(fstat, original, &from) == 0 && RAW(close, original) == 0 && RAW(fstat, copy, &to) == 0)
         move_descriptors(&from, copy), move_mappings(from.st_ino, copy), move_locks(from.st_ino, to.st_ino);
-    const long result = record_change(path, WRITTEN, copy, mode);
-    if (from.st_ino) change_of(path)->identity = (struct identity){from.st_dev, from.st_ino};
-    return result;
+    return record_change(path, WRITTEN, copy, mode);
 }
 
 long open_path(const char *path, int flags, mode_t mode) {

@@ -231,8 +231,8 @@ long stat_path(const char *path, struct stat *status);
 long stat_descriptor(int descriptor, struct stat *status);
 /* Returns the path of an open folder or of a written file, or null. */
 const char *path_of(int descriptor, const struct stat *status);
-/* A file in memory would otherwise have the real date, and no name. Returns its change, if it has one. */
-const struct change *describe_memory_file(struct stat *status);
+/* A file in memory would otherwise have the real date, and no name. */
+void describe_memory_file(struct stat *status);
 /* Only a written file keeps it. */
 void set_date(const struct stat *status, struct timespec time);
 /* Returns 0, or the error for using such a file in these ways, as `access` names them. */
@@ -261,11 +261,6 @@ struct change {
         off_t size;
         struct timespec time;
     } date;
-    /* What the file was known by at first. Each copy of it in memory has other numbers. */
-    struct identity {
-        dev_t device;
-        ino_t inode;
-    } identity;
     char path[PATH_BYTES];
 };
 
@@ -281,6 +276,9 @@ long reopen(long descriptor, int flags);
 long copy_file(long descriptor);
 /* The same, for a file that is to be recorded as a change. */
 int store_file(long descriptor);
+/* Says that a file in memory takes the place of another, and so must show its device and inode. */
+void note_copy(long original, long copy);
+void show_first_identity(struct stat *status);
 /* Whether one more file would leave the program plenty of room for its own. */
 bool can_spare_file(void);
 /* Lets the processes that this replay is about to fork see each other's changes. */
