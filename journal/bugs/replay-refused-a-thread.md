@@ -1,6 +1,6 @@
 # A replay is clean although its host has refused it a thread
 
-Ids: verdict-402, verdict-403. Fixed.
+Ids: verdict-403. Fixed.
 
 **Found by** an independent test of [the minimiser's replays on other cores](attack-of-many-needed-bytes.md).
 
@@ -11,7 +11,7 @@ Ids: verdict-402, verdict-403. Fixed.
 
 **Cause.** The supervisor consents to a `clone`, and does not learn that the kernel then refused it. The server takes its path for overload, and the replay counts as finished.
 
-**Fix.** The replay library reports a fork, `pthread_create` or `thrd_create` that fails with `EAGAIN`, and the supervisor takes that for a failure of its host. So `check` answers `unchecked`, and nobody is blamed. That alone left the second attack with no signature, since a search gives up at such a failure. So it repeats the replay once, with none played ahead, and plays no more ahead.
+**Fix.** The replay library reports a fork, `pthread_create` or `thrd_create` that fails with `EAGAIN`, and the supervisor takes that for a failure of its host. So `check` answers `unchecked`, and nobody is blamed. A search gives up at such a failure, so verdict-402 needed [a fix of its own](trial-is-believed-wrongly.md).
 
 A stored build needs `cordon upgrade`. The threads that the C library makes for itself, as for `aio_read`, are not seen.
 

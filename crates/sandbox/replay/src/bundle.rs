@@ -28,6 +28,9 @@ const COMPRESSION_LEVEL: i32 = 9;
 
 /// Where a bundle keeps the loader, the libraries and the replay library.
 pub(crate) const LOADER: &str = "/.cordon/ld.so";
+/// Every build has these folders, with nothing that a real machine keeps in them. The replay library needs the first.
+pub(crate) const SYSTEM_FOLDERS: [&str; 7] =
+    ["/.cordon/empty", "/dev", "/run", "/tmp", "/var/log", "/var/run", "/var/tmp"];
 pub(crate) const LIBRARIES: &str = "/.cordon/lib";
 pub(crate) const REPLAY_LIBRARY: &str = "/.cordon/replay.so";
 /// A server believes that it starts as root if its bundle has this folder.

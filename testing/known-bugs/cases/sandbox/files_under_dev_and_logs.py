@@ -12,7 +12,7 @@ from pathlib import Path
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <stdio.h>
@@ -38,7 +38,7 @@ def judge(host, name):
     return is_allowed, reply["verdict"] == "block"
 
 
-@open_bug("core-382")
+@fixed_bug("core-382")
 def case():
     for folder in "/var/log", "/srv":
         subprocess.run(["mount", "-t", "tmpfs", "none", folder], check=True)

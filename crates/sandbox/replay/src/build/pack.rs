@@ -12,14 +12,12 @@ use super::tree::{Packed, Tree, absolute, is_same_file};
 use super::{elf, harness};
 use crate::bundle::{
     BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch, Manifest, REPLAY_LIBRARY,
-    Transport, compress,
+    SYSTEM_FOLDERS, Transport, compress,
 };
 use crate::comparing::CHECKED_LIBRARIES;
 use crate::{Error, SiteTable};
 
-/// What servers expect of any machine. `files` can replace each. The replay library needs the first folder.
-const SYSTEM_FOLDERS: [&str; 7] =
-    ["/.cordon/empty", "/dev", "/run", "/tmp", "/var/log", "/var/run", "/var/tmp"];
+/// What servers expect of any machine. `files` can replace each.
 const SYSTEM_FILES: [(&str, &str); 3] = [
     ("/etc/hosts", "127.0.0.1 localhost\n::1 localhost\n"),
     ("/etc/group", "root:x:0:\nwww-data:x:33:\nserver:x:1000:\nnogroup:x:65534:\n"),

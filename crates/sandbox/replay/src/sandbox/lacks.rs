@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use crate::bundle::Launch;
+use crate::bundle::{Launch, SYSTEM_FOLDERS};
 use crate::harness::DEFAULTED;
 
 /// Libraries look for these by themselves, and do as well without. The last few are there only to shut clients out.
 const OPTIONAL: &str = "/etc/host.conf /etc/ld.so.cache /etc/ssl/openssl.cnf /usr/lib/ssl/openssl.cnf \
     /usr/lib/locale /usr/share/locale /usr/lib/x86_64-linux-gnu/gconv /usr/share/zoneinfo/posixrules /.cordon \
+    /dev/console /dev/crypto /dev/hwrng /dev/log /dev/srandom /dev/tty \
     /etc/hosts.allow /etc/hosts.deny /etc/nologin /run/nologin /var/run/nologin /etc/shutmsg";
-/// Every build has these folders, with nothing that a real machine keeps in them.
-const MADE_UP: [&str; 4] = ["/run", "/tmp", "/var/run", "/var/tmp"];
 /// Beyond this many names, only the first of each kind is kept.
 const NAMES_MAX: usize = 256;
 
@@ -51,7 +50,7 @@ impl KnownFolders {
         let mut known =
             Self(OPTIONAL.split_whitespace().chain(DEFAULTED).map(Into::into).collect());
         for folder in launch.entries.iter().filter(|it| it.size.is_none()) {
-            if !known.hold(&folder.path) && !MADE_UP.contains(&&*folder.path) {
+            if !known.hold(&folder.path) && !SYSTEM_FOLDERS.contains(&&*folder.path) {
                 known.0.push(folder.path.clone());
             }
         }
@@ -68,9 +67,11 @@ impl KnownFolders {
 
     /// Returns `None` if a real server would find nothing there either. `interest` is the number of the message.
     pub fn weigh(&self, name: &str, in_start_up: bool, interest: u32) -> Option<Lack> {
-        // A name that ends in a slash is a folder that was found and listed. No start-up needs an old pid file.
-        let is_old_pid = in_start_up && name.ends_with(".pid");
-        (!self.hold(name) && !name.ends_with('/') && !is_old_pid).then_some(
+        // A name that ends in a slash is a folder that was found and listed. No start-up needs an old pid file, or the
+        // old log that it opens to write to.
+        let is_log = name.starts_with("/var/log/") && interest == 0;
+        let is_old = in_start_up && (name.ends_with(".pid") || is_log);
+        (!self.hold(name) && !name.ends_with('/') && !is_old).then_some(
             match (in_start_up, interest) {
                 _ if name.starts_with('$') => Lack::Variable,
                 _ if name == BACK_END => Lack::BackEnd,

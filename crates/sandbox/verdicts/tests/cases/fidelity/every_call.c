@@ -8,6 +8,7 @@
 #include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <sys/epoll.h>
@@ -30,6 +31,7 @@
 #include <sys/uio.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
+#include <threads.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -156,6 +158,9 @@ static void run_case(int line) {
     FOLLOWS(n = 1, NO(CALL(futex, &n, FUTEX_WAIT, 0, MS(2)), EAGAIN), NO(CALL(futex, &n, FUTEX_WAIT, 1, MS(2)), ETIMEDOUT), NO(CALL(futex, &n, FUTEX_WAIT, 1, NO_TIME), EINVAL))
     FOLLOWS(for (int turn = n = 0; turn < 3000; turn++) NO(CALL(futex, &n, FUTEX_WAIT, 0, &(struct timespec){0, 1000}), ETIMEDOUT))
     FOLLOWS(NO(close(1500), EBADF), NO(fcntl(1500, F_GETFD), EBADF), NO(fcntl64(CLOSED, F_GETFD), EBADF))
+    FOLLOWS(pthread_t it; void *result; IS(pthread_create(&it, 0, (void *)labs, (void *)-7), 0), IS(pthread_join(it, &result), 0), IS((long)result, 7))
+    FOLLOWS(pthread_t it; pthread_attr_t vast; pthread_attr_init(&vast), pthread_attr_setstacksize(&vast, 1L << 60), IS(pthread_create(&it, &vast, (void *)labs, 0), EAGAIN))
+    FOLLOWS(thrd_t it; int result; IS(thrd_create(&it, (void *)atoi, "7"), thrd_success), IS(thrd_join(it, &result), thrd_success), IS(result, 7))
     }
 }
 
