@@ -1,6 +1,6 @@
 # An import misses a build that is enrolled while it runs
 
-Ids: tools-427. Open.
+Ids: tools-427. Fixed.
 
 **Found by** an independent test of the operator's tools, in which two operators gave commands at one moment. It showed in 4 of 23 such imports.
 
@@ -8,6 +8,8 @@ Ids: tools-427. Open.
 
 **Cause.** `import` lists the enrolled builds once, from the log that it read before it opened the export. The upgrade found nothing to carry.
 
-**Untried.** Read the log again at the end, and repeat the import while the service's builds have changed.
+**Fix.** Before it gives a service's receipts, the import reads the current log, and goes over the service's builds again if there is a new one. An upgrade that is saved later finds all of the import in the log, and carries it. If one of the export's services was first enrolled meanwhile, the import exits with 1, and asks to be run again.
 
-**Test.** [`upgraded_during_an_import.py`](../../testing/known-bugs/cases/upgrades/upgraded_during_an_import.py), an expected failure.
+**Cost.** One more reading of the log's end for each service, and one for the whole import. An import fails if 2f+1 members no longer answer at that point.
+
+**Test.** [`upgraded_during_an_import.py`](../../testing/known-bugs/cases/upgrades/upgraded_during_an_import.py).

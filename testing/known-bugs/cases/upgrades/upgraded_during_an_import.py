@@ -2,20 +2,20 @@
 
 Trigger: the export comes through a pipe, as from a program that decrypts it. An upgrade renames its bugs meanwhile.
 Control: the same import protects the new build if the upgrade comes first.
-Expected failure: both commands exit with 0. The new build's server serves the exploit, and the revoked bug is signed.
+Before the fix: both commands exited with 0. The new build's server served the exploit, and the revoked bug was signed.
 """
 
 import os
 
 from rig.fleet import FoundedFleet
 from rig.program import PATIENCE, WORK, each, spawn, wait_for
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, linked_server, overrun, sign
 
 A, B = map(overrun, "AB")
 
 
-@open_bug("tools-427")
+@fixed_bug("tools-427")
 def case():
     old, new = each(lambda it: app(*it), [(0,), (1, "AB")])
     lost = FoundedFleet(hosts=7, service=old)

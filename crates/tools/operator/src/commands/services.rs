@@ -11,10 +11,10 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_fixtures::fresh;
-use cordon_ledger::{Command, LogIndex, Module};
+use cordon_ledger::{BuildId, Command, LogIndex, Module};
 use serde::Serialize;
 
-use crate::audit::export::Export;
+use crate::audit::export::{Export, OpenExport};
 use crate::client::session::Session;
 use crate::commands::builds::hold::Hold;
 use crate::commands::builds::observing::Observing;
@@ -129,15 +129,18 @@ pub(crate) fn import(
         let (observing, doubts) =
             (Observing::new(session.history(), name, then), imported.doubtful);
         observing.begin(session)?;
-        let (mut builds, mut reports) = (Vec::new(), Vec::new());
-        for (id, _) in here.enrolled(name) {
-            let mut build = NativeBuild::enrolled(session, id)?;
-            build.prepare_import(session, (&export, &earlier), &observing)?;
-            builds.push(build);
-        }
-        for mut build in builds {
-            reports.push(build.import(session, (&export, &earlier), &observing)?);
-        }
+        let mut builds = Vec::from_iter(here.enrolled(name).map(|it| it.0));
+        let reports = loop {
+            let reports = import_to(session, &builds, (&export, &earlier), &observing)?;
+            // An upgrade that is saved after this finds all of the import in the log. An earlier one may not have.
+            session.catch_up_or_fail(limits::COMMAND_TIMEOUT)?;
+            session.ensure_current()?;
+            let now = Vec::from_iter(session.chain().services().enrolled(name).map(|it| it.0));
+            if now.iter().all(|it| builds.contains(it)) {
+                break reports;
+            }
+            builds = now;
+        };
         Hold::Import.end(session, name)?;
         let fixed = imported
             .add(reports, |it| lost_end::is_signed_here(&export, it, session.chain().services()));
@@ -149,7 +152,30 @@ pub(crate) fn import(
             receipts::give(session, &export.history, name, &fixed)?;
         }
     }
+    session.catch_up();
+    for (name, _) in session.chain().services().iter().filter(|it| it.0 != fresh::NAME) {
+        ensure!(
+            here.get(name).is_some() || export.history.last_state_of(name).is_none(),
+            "another operator has enrolled {name} meanwhile; run this import again"
+        );
+    }
     Ok(imported)
+}
+
+/// Gives an export's decisions to these builds of one service.
+fn import_to(
+    session: &mut Session,
+    ids: &[BuildId],
+    exports: (&OpenExport, &[OpenExport]),
+    observing: &Observing,
+) -> Result<Vec<Report>> {
+    let mut builds = Vec::new();
+    for &id in ids {
+        let mut build = NativeBuild::enrolled(session, id)?;
+        build.prepare_import(session, exports, observing)?;
+        builds.push(build);
+    }
+    builds.into_iter().map(|mut it| it.import(session, exports, observing)).collect()
 }
 
 impl Imported {
