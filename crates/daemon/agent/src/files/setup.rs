@@ -51,15 +51,19 @@ impl Secret {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        self.create_file(path).map(drop).with_context(|| {
-            format!("cannot write the key {}; a key is never overwritten", path.display())
+        self.create_file(path).map(drop).map_err(|error| {
+            let exists = error.kind() == io::ErrorKind::AlreadyExists;
+            let why = if exists { "; a key is never overwritten" } else { "" };
+            anyhow!(error).context(format!("cannot write the key {}{why}", path.display()))
         })
     }
 
     /// Writes the secret in hex to a new file that only its owner can read. Nothing is synced.
     pub(super) fn create_file(&self, path: &Path) -> io::Result<File> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{}\n", hex::encode(self.0)).as_bytes())?;
+        let written = file.write_all(format!("{}\n", hex::encode(self.0)).as_bytes());
+        // What a full disk leaves of it would be taken for a damaged key, and never replaced.
+        written.inspect_err(|_| drop(std::fs::remove_file(path)))?;
         Ok(file)
     }
 
