@@ -1,8 +1,9 @@
-"""`cordon override` can neither lift a signature nor be cleared while the host's disk is full.
+"""`cordon override` cannot lift a signature while the host's disk is full.
 
 Trigger: the file system of `keys` has no space left.
-Control: an override works there before that, and the guard goes on answering.
-Expected failure: both commands exit with 1, and advise running them as root.
+Control: an override works there before that, and the guard goes on answering. The command advises freeing space, and
+`--clear` works, which tools-451 broke.
+Expected failure: the command exits with 1.
 """
 
 import shutil
@@ -32,7 +33,8 @@ def case():
     with suppress(OSError):
         (host.keys / "filler").write_bytes(bytes(32 << 20))
     assert [host.verdict(bug(number))["verdict"] for number in (1, 2)] == ["allow", "block"]
-    attempt("override", "--config", host.config, "--entry", second)
+    lift = attempt("override", "--config", host.config, "--entry", second)
+    assert lift.returncode == 0 or "free some space" in lift.stderr, lift.stderr
     expect(host.verdict(bug(2))["verdict"] == "allow", "a signature can be lifted")
-    attempt("override", "--config", host.config, "--clear")
-    expect(host.verdict(bug(1))["verdict"] == "block", "an override can be cleared")
+    cordon("override", "--config", host.config, "--clear")
+    assert host.verdict(bug(1))["verdict"] == "block", "an override can be cleared"

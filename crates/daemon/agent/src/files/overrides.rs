@@ -142,7 +142,10 @@ impl Overrides {
 
     /// The caller must have locked the key folder since it loaded the override.
     pub fn save(&self, config: &Config) -> Result<()> {
-        write(config, &self.with_notes(&toml::to_string(self)?)?)
+        match write(config, &self.with_notes(&toml::to_string(self)?)?) {
+            Err(_) if self.is_empty() => remove(config).map_err(|it| with_advice(config, it)),
+            written => written,
+        }
     }
 
     /// Replaces the notes in `text`, and keeps its other lines.
@@ -186,12 +189,24 @@ fn read(config: &Config) -> Result<(Overrides, String)> {
 fn write(config: &Config, text: &str) -> Result<()> {
     // The file is readable by all, because root may write it and the agent's user must read it.
     let path = config.keys.join(FILE);
-    replace_file(&path, text.as_bytes(), 0o644, true).with_context(|| {
-        format!(
-            "cannot write in {}; run this as root or as the agent's user",
-            config.keys.display()
-        )
-    })
+    replace_file(&path, text.as_bytes(), 0o644, true).map_err(|it| with_advice(config, it))
+}
+
+/// Unlike a write, this needs no space on the disk.
+fn remove(config: &Config) -> io::Result<()> {
+    match fs::remove_file(config.keys.join(FILE)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => fs::File::open(&config.keys)?.sync_all(),
+    }
+}
+
+fn with_advice(config: &Config, error: io::Error) -> anyhow::Error {
+    let advice = match error.kind() {
+        io::ErrorKind::PermissionDenied => "; run this as root or as the agent's user",
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => "; free some space there",
+        _ => "",
+    };
+    anyhow::Error::new(error).context(format!("cannot write in {}{advice}", config.keys.display()))
 }
 
 #[cfg(test)]
