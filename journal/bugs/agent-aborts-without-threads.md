@@ -1,6 +1,6 @@
 # An agent aborts if it cannot start a thread
 
-Ids: core-381. Open.
+Ids: core-381. Fixed.
 
 **Found by** an independent test of the core.
 
@@ -8,6 +8,16 @@ Ids: core-381. Open.
 
 **Cause.** Workers end after 2 s without work. Tokio's `spawn_blocking` panics if it cannot start a thread and its pool has none, and a release build aborts at a panic. `Turn::run` in `guard/lanes.rs` calls it for every check, detection and status. By reading, so does the engine, for replays and for writes to `keys`.
 
-**Why it is open.** No fix has been tried. Each pool could keep one worker for good, since work then only waits for it.
+**Fix.** Both pools are now the agent's own, in `workers.rs`. If a pool has no thread and cannot start one, the job goes to one spare thread, which the agent starts with its API. Every later job tries for a new thread again. No job waits for another, so one thread is enough for all to end.
 
-**Test.** `testing/known-bugs/run core-381`, an expected failure.
+| Option | Why not |
+|---|---|
+| A Tokio worker that sleeps for good | Tokio would queue jobs behind it, and none would run |
+| Tokio workers that never end | An idle agent would keep every thread of its busiest moment |
+| Refuse the job | The lanes also save revocations and tables, and would not try again |
+
+These were rejected by reading, and not built.
+
+**Cost.** An idle agent has four threads, and not three. At the limit, checks and writes share the spare thread, so a slow one delays the others. A sandbox that needs a new process still cannot start.
+
+**Test.** `testing/known-bugs/run core-381`, and `a_job_runs_although_no_thread_can_start`.

@@ -26,12 +26,13 @@
 //!
 //! # Threads
 //!
-//! An idle agent has only the first three of these, and a timer for each sandbox that is yet to stop.
+//! An idle agent has only the first four of these, and a timer for each sandbox that is yet to stop.
 //!
 //! - The **engine** is the thread that called [`run`]. It owns the UDP sockets, and is the only
 //!   thread that steps the host. It never waits for a sync or a replay.
 //! - An **API thread** serves HTTP. It runs no replay, and never waits for the engine. More start under load.
 //! - A **writer** writes and syncs the store.
+//! - A **spare** takes the jobs of the workers below, if they have ended and the system refuses a new thread.
 //! - **Replay workers** run the checks, the detections and the samples, each kind in its own lane.
 //!   A further lane shows the status, the log and the metrics, which may have to wait for the engine.
 //!   Another reads the override file.
@@ -73,6 +74,7 @@ mod seals;
 mod servers;
 mod shared;
 mod start;
+mod workers;
 
 pub use clock::wall_clock;
 pub use files::config::Config;

@@ -290,10 +290,13 @@ pub const CONNECTIONS_PER_API_THREAD: usize = 8;
 /// rest to the guarded server.
 pub const API_THREADS_MAX_DEFAULT: usize = 4;
 
-/// Each API thread's pool has at most this many workers. Further blocking jobs wait for one.
+/// The agent's pool has at most this many workers. Further blocking jobs wait for one.
 pub const WORKERS_MAX: usize = 16;
 
-/// An idle worker ends after this long, so that an idle agent soon has only three threads again.
+/// The same for the pool of the lanes, in case `api_threads` is huge.
+pub const REPLAY_WORKERS_MAX: usize = 512;
+
+/// An idle worker ends after this long, so that an idle agent soon has only four threads again.
 pub const WORKER_KEEP_ALIVE: Duration = Duration::from_secs(2);
 
 /// A larger body is replayed in a lane of its own, because it could hold up small ones for seconds.

@@ -51,6 +51,7 @@ use crate::seals::member_keys::MemberKeyVerifier;
 use crate::servers::{self, Servers};
 use crate::shared::{Agent, EngineEvent};
 use crate::shared::{event_lines, override_notes};
+use crate::workers::{self, Workers};
 
 /// Runs an agent on the calling thread until it receives SIGTERM or SIGINT.
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
@@ -69,7 +70,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         agent.metrics.sandbox_unavailable.set(1);
         lock_mutex(&agent.sandboxes).is_unsupported = true;
     }
-    let mut watchdog = systemd::announce_start(engine.workers.clone());
+    let mut watchdog = systemd::announce_start(agent.workers.clone());
     let outcome = engine.run(|_| {
         watchdog.iter_mut().for_each(Watchdog::on_turn);
         false
@@ -89,24 +90,24 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     outcome
 }
 
-/// Starts the API, the writer of event lines and the metrics port. Returns the pool of workers.
+/// Starts the API, the writer of event lines and the metrics port. Returns the API's runtime.
 fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
-    let workers = start_api(agent, listeners)?;
-    workers.spawn(event_lines::keep_writing(agent.clone()));
-    workers.spawn(event_log::keep_latest(agent.clone()));
-    workers.spawn(override_notes::keep_noting(agent.clone()));
+    let tasks = start_api(agent, listeners)?;
+    tasks.spawn(event_lines::keep_writing(agent.clone()));
+    tasks.spawn(event_log::keep_latest(agent.clone()));
+    tasks.spawn(override_notes::keep_noting(agent.clone()));
     if let Some(address) = agent.config.metrics {
         scrape::start(agent.clone(), address)?;
     }
-    Ok(workers)
+    Ok(tasks)
 }
 
 /// Opens the host's files, recovers its state, binds its sockets and returns its engine. It also
-/// starts the API, unless the caller supplies a pool of `workers`.
+/// starts the API, unless the caller supplies a runtime for `tasks`.
 ///
 /// This is a separate function from [`run`] so that its copies of the term keys are dropped when it
 /// returns. Only the host keeps them after that, and it erases each when its term is over.
-pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
+pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
     // A start must not queue behind the hosts that are up already. After a power cut, all wait for the members'.
     let urgency = if keys.suggests_a_seat() { Urgency::Member } else { Urgency::Awaited };
@@ -114,7 +115,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let identities = keys.identities()?;
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
-    let listeners = workers.is_none().then(|| listen(config)).transpose()?;
+    let listeners = tasks.is_none().then(|| listen(config)).transpose()?;
     let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
     if urgency == Urgency::Member {
         niceness::serve_fleet(roster.count());
@@ -195,6 +196,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         store: Mutex::new(store),
         config: config.clone(),
         guard,
+        workers: Workers::new("worker", crate::limits::WORKERS_MAX),
         programs,
         sandboxes: Mutex::default(),
         failed_replays: Mutex::default(),
@@ -226,9 +228,10 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     agent.read_overrides()?;
     // The threads that start below inherit this.
     Urgency::Usual.assume();
-    let workers = match listeners {
+    workers::start_spare().context("cannot start a thread")?;
+    let tasks = match listeners {
         Some(listeners) => start_serving(&agent, listeners)?,
-        None => workers.expect("it has no listener only if it was given workers"),
+        None => tasks.expect("it has no listener only if it was given a runtime"),
     };
     tracing::info!(host = me.0, %address, "started");
     Ok(Engine {
@@ -240,7 +243,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         renewal: Renewal::new(identities),
         peers: Arc::new(Mutex::new(peers)),
         verifier,
-        workers,
+        tasks,
         writer: Writer::start("store").context("cannot start a thread")?,
         on_logged: hooks.on_logged,
         state: EngineState::default(),
@@ -311,17 +314,17 @@ fn bind(path: &Path) -> Result<UnixListener> {
     Ok(listener)
 }
 
-/// Starts the first API thread. Returns its pool of workers, which the engine uses too.
+/// Starts the first API thread. Returns its runtime, which the engine uses too.
 fn start_api(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let runtime = threads::runtime()?;
-    let workers = runtime.handle().clone();
+    let tasks = runtime.handle().clone();
     stop_on_signal(&runtime, agent)?;
     let register = |it| runtime.block_on(async { tokio::net::UnixListener::from_std(it) });
     let api = api::serve(agent.clone(), register(listeners.api)?);
     let servers = servers::serve(agent.clone(), register(listeners.sidecars)?);
     // None is spawned, so none queues behind the tasks of the connections.
     threads::run_on_a_thread(runtime, async { _ = tokio::join!(api, servers) })?;
-    Ok(workers)
+    Ok(tasks)
 }
 
 fn stop_on_signal(runtime: &Runtime, agent: &Arc<Agent>) -> io::Result<()> {

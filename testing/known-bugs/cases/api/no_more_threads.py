@@ -2,7 +2,7 @@
 
 Trigger: the agent's idle workers have ended, its user may start no more tasks, and a client asks for a check.
 Control: before the limit, the same check is blocked.
-Expected failure: the check gets no answer, and a release build of the agent has died.
+Before the fix: the check got no answer, and a release build of the agent had died.
 """
 
 import subprocess
@@ -12,7 +12,7 @@ from pathlib import Path
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 # The limit does not bind root. The capability only lets this user reach the program, wherever that is.
 AS_USER = "setpriv --reuid=61381 --regid=61381 --clear-groups".split()
@@ -24,7 +24,7 @@ def has_no_worker(host):
         return all(it.read_text() != "replay\n" for it in Path(f"/proc/{host.pid}/task").glob("*/comm"))
 
 
-@open_bug("core-381")
+@fixed_bug("core-381")
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]
@@ -42,4 +42,5 @@ def case():
     # A debug build unwinds, and so outlives the panic. The two count as one expectation, which both builds break.
     limit(1000)
     is_answered = code in (200, 503)
-    expect(is_answered and eventually(lambda: host.blocks(bug(1))), f"the check gets an answer, and later ones do: {reply}")
+    has_recovered = is_answered and eventually(lambda: host.blocks(bug(1)))
+    expect(has_recovered, f"the check gets an answer, and later ones do: {reply}")

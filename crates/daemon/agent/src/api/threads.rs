@@ -9,10 +9,8 @@ use std::sync::Arc;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::limits::{
-    API_THREADS_MAX_DEFAULT, CONNECTIONS_PER_API_THREAD, WORKER_KEEP_ALIVE, WORKERS_MAX,
-};
-use crate::niceness::{leave_real_time, stay_alert};
+use crate::limits::{API_THREADS_MAX_DEFAULT, CONNECTIONS_PER_API_THREAD};
+use crate::niceness::stay_alert;
 
 pub(crate) struct ApiThreads {
     /// Each connection holds a clone of its thread's handle, so the reference count is the load.
@@ -20,15 +18,9 @@ pub(crate) struct ApiThreads {
     threads_max: Option<usize>,
 }
 
-/// Builds the Tokio runtime of one API thread, with its pool of worker threads for blocking jobs.
+/// Builds the Tokio runtime of one API thread. Jobs that may block go to [`crate::workers`].
 pub(crate) fn runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread()
-        .enable_all()
-        .max_io_events_per_tick(64)
-        .max_blocking_threads(WORKERS_MAX)
-        .thread_keep_alive(WORKER_KEEP_ALIVE)
-        .on_thread_start(leave_real_time)
-        .build()
+    Builder::new_current_thread().enable_all().max_io_events_per_tick(64).build()
 }
 
 pub(crate) fn run_on_a_thread(
@@ -95,20 +87,6 @@ impl ApiThreads {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Where the class is forbidden, there is none to inherit.
-    #[test]
-    fn a_worker_does_not_inherit_the_real_time_class() {
-        let policy = || {
-            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-            stat.rsplit_once(") ").unwrap().1.split(' ').nth(38).unwrap().to_owned()
-        };
-        let (runtime, round_robin) = (runtime().unwrap(), "2");
-        crate::niceness::serve_fleet(usize::MAX);
-        let inherited = runtime.block_on(runtime.spawn_blocking(policy)).unwrap();
-        crate::niceness::serve_fleet(0);
-        assert_ne!(inherited, round_robin);
-    }
 
     #[tokio::test]
     async fn a_thread_that_cannot_start_is_an_error_and_no_panic() {

@@ -27,7 +27,7 @@ impl Engine {
         let Some((version, notes)) = self.net.fast_clocks.unsaved() else { return };
         writer.is_running = true;
         let (keys, agent) = (self.keys.clone(), self.agent.clone());
-        self.workers.spawn_blocking(move || {
+        self.agent.workers.spawn(move || {
             let saved = log_failure("note the peers' clocks", keys.save_fast_clocks(&notes));
             agent.post(EngineEvent::FastClocksSaved(saved.map(|()| version)));
         });

@@ -64,7 +64,7 @@ impl Engine {
             return self.state.fitness.trial_at = self.now() + SANDBOX_TRIAL_PAUSE;
         }
         self.state.fitness.trial_at = Time::MAX;
-        self.workers.spawn_blocking(move || {
+        self.agent.workers.spawn(move || {
             let is_unsupported = known.is_unsupported
                 && cordon_replay::check_machine(&agent.config.code_folder()).is_err();
             let mut broken = doubtful;

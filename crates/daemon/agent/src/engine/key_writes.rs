@@ -40,7 +40,7 @@ impl Engine {
         drop(queue);
         let (agent, keys, queue) =
             (self.agent.clone(), self.keys.clone(), self.state.key_writes.clone());
-        self.workers.spawn_blocking(move || {
+        self.agent.workers.spawn(move || {
             while let Some(write) = take_next(&queue) {
                 match write.run(&keys) {
                     Ok(Some(answer)) => agent.post(EngineEvent::Input(answer)),

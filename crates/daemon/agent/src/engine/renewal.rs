@@ -47,7 +47,7 @@ impl Engine {
             self.renewal.in_use = 0;
             self.net.forget_identities(position);
             let (keys, key) = (self.keys.clone(), self.renewal.identities[0].0);
-            self.workers.spawn_blocking(move || {
+            self.agent.workers.spawn(move || {
                 log_failure("erase the old identity", keys.erase_identities_before(key, me))
             });
         }

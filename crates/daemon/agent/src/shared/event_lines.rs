@@ -14,8 +14,8 @@ pub(crate) async fn keep_writing(agent: Arc<Agent>) {
     loop {
         agent.event_log.arrived.notified().await;
         tokio::time::sleep(EVENT_LINE_DELAY).await;
-        let agent = agent.clone();
-        tokio::task::spawn_blocking(move || write_waiting(&agent)).await.ok();
+        let shared = agent.clone();
+        agent.workers.run(move || write_waiting(&shared)).await;
     }
 }
 

@@ -43,6 +43,7 @@ use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
 use crate::niceness::alert_engine;
 use crate::servers::Servers;
+use crate::workers::Workers;
 
 /// What other threads hand to the engine. Only detections need a limit, which
 /// [`Agent::submit`] applies. Each other event ends a job that the engine began, or is the operator's doing.
@@ -73,6 +74,8 @@ pub(crate) struct Agent {
     pub protocol: Mutex<Box<dyn Protocol>>,
     pub store: Mutex<Store<FileDisk>>,
     pub guard: Arc<Guard>,
+    /// The pool of worker threads for any job that may block.
+    pub workers: Workers,
     /// One permit for each request that may be held at a time.
     pub held_requests: Semaphore,
     /// Where checks are replayed, by the size of their input.
