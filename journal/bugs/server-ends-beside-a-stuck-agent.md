@@ -10,7 +10,7 @@ Ids: clients-381. Partly fixed.
 
 **Fix.** An ended server's sidecar treats an agent with unread messages as one that is down: it leaves the file, and lingers. And if an agent dies with bytes unread, which the kernel reports as a reset, and the last message had counts, those go to such a file too. So nothing that an agent has read is sent again.
 
-**Cost.** If the agent wakes only after the sidecar has given up, the records now wait for the service's next server, and the agent logs that it lost a sidecar.
+**Cost.** If the agent wakes only after the sidecar has given up, the records now wait for the service's next server, and the agent logs that it lost a sidecar. They are lost if that server has another `/dev/shm`, as in a new container. A container whose first process outlived its server by 0.2 s lost 4 of 4 such records, and none before. One that ended with its server lost them before too.
 
 **What is left.** An agent that has just stuck has no unread message for 2 or 3 s, so it is sent the first counts. They are lost if it is killed, and the sidecar has ended or sent something else meanwhile. Counts have no ids, so an agent that woke would take a second copy for more attacks.
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
@@ -60,6 +61,11 @@ def helpers():
             name, state = (process / "stat").read_text().split()[1:3]
             found += [int(process.name)] * (name in ("(cordon-sidecar)", "(table-standby)") and state != "Z")
     return found
+
+
+def has_unread_message(host):
+    sockets = subprocess.check_output(["ss", "-xH", "src", f"{host.api}.link"], text=True)
+    return any(line.split()[2] != "0" for line in sockets.splitlines())
 
 
 def attack_feed(fleet):

@@ -126,9 +126,14 @@ static void check_strings(const struct cordon_site *site, const char *format, va
     }
 }
 
+/* A large capacity, such as that of `sprintf`, may cover the marks of other variables. A trial then costs less than a search
+ * of the shadow and of every thread. */
 static bool may_overrun(const struct cordon_site *site, const char *to, size_t capacity) {
+    enum { SEARCHED_BYTES_MAX = 16 << 10 };
     struct object object;
-    return cordon_find_start(named_site(site), to, capacity, &object) && !contains(&object, to, capacity);
+    if (capacity <= SEARCHED_BYTES_MAX)
+        return cordon_find_start(named_site(site), to, capacity, &object) && !contains(&object, to, capacity);
+    return cordon_find_object(to, &object) ? !contains(&object, to, capacity) : !in_heap(to) && can_be_mapped(to);
 }
 
 /* `to` is null if the text goes to a stream. */

@@ -462,6 +462,10 @@ impl Shared {
             }
             if has_ended && unsent.is_none() && self.mailbox.has_new_counts() {
                 unsent = self.arguments.link.leave_unsent(&self.mailbox.untold_counts());
+                // With no file, their only chance is that a stuck agent wakes.
+                if unsent.is_none() && stream.is_some() {
+                    messages.push(ToAgent::Counts(self.mailbox.new_counts()));
+                }
             }
             let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
             // The agent then closes the connection, and the next one names the new program.

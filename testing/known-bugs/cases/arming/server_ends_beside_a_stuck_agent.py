@@ -7,18 +7,12 @@ Without the fix: the ended server's attack is never logged, though its service r
 
 import os
 import signal
-import subprocess
 from contextlib import suppress
 
-from rig.names import NAME, TOWN, helpers, names_fleet
+from rig.names import NAME, TOWN, has_unread_message, helpers, names_fleet
 from rig.program import wait_for
 from rig.servers import Server, armed_server
 from rig.verdict import eventually, expect, fixed_bug
-
-
-def has_unread_message(host):
-    sockets = subprocess.check_output(["ss", "-xH", "src", f"{host.api}.link"], text=True)
-    return any(line.split()[2] != "0" for line in sockets.splitlines())
 
 
 @fixed_bug("clients-381", needs=["iproute2"])
