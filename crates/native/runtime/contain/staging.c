@@ -4,6 +4,7 @@
 #include <gnu/libc-version.h>
 #include <string.h>
 #include <sys/ioctl.h>
+#include <sys/single_threaded.h>
 #include <unistd.h>
 
 #include "descriptors.h"
@@ -76,6 +77,8 @@ static size_t least(size_t one, size_t other) { return one < other ? one : other
 
 /* Only one of a thread's foreign reads is staged at a time, in memory that nothing else writes. */
 static char *lend(void) {
+    /* A coroutine may outlive this thread, and its memory. */
+    if (!__libc_single_threaded && !cordon_is_in_own_stack(__builtin_frame_address(0))) return NULL;
     const bool is_free = cordon_undo.loan == NOT_LENT;
     cordon_undo.loan = is_free ? LENT : LENT_TO_COROUTINE;
     return is_free ? cordon_undo.memory + LENT_OFFSET : NULL;
