@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use cordon_ledger::{LogIndex, Signature, SignatureState};
+use cordon_ledger::{LogIndex, Moved, Signature, SignatureState};
 
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered};
@@ -53,9 +53,19 @@ fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
         it.short_name() == bug && wanted.is_none_or(|wanted| service(it) == Some(wanted))
     };
     let logged: Vec<_> = services.ever_ordered().filter(is_named).collect();
+    // A name that only an upgrade or a bar has given is in no signature's entry.
+    let ruled = services.iter().flat_map(|(_, it)| {
+        let build = it.active;
+        services.each_ruling(build).map(move |(bug, it)| (Signature { build, bug }, it.entry))
+    });
+    let is_logged = |it: Signature| logged.iter().any(|&own| service(own) == service(it));
+    let is_link = |it: Signature| Moved { from: it.bug, to: it.bug }.linked_entry().is_some();
+    let ruled = ruled.filter(|it| is_named(&it.0) && !is_logged(it.0) && !is_link(it.0));
+    let ruled = BTreeMap::from_iter(ruled);
     let mut unordered = list_unordered(session);
     unordered.retain(|it| is_named(&it.signature));
-    let all = logged.iter().copied().chain(unordered.iter().map(|it| it.signature));
+    let all = logged.iter().chain(ruled.keys()).copied();
+    let all = all.chain(unordered.iter().map(|it| it.signature));
     let owners: BTreeSet<_> = all.filter_map(service).collect();
     let choices = Vec::from_iter(owners.iter().map(|owner| format!("{owner}/{bug}")));
     ensure!(
@@ -64,6 +74,7 @@ fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
         choices.join(" or ")
     );
     let in_log = logged.into_iter().filter_map(|it| Some((services.current_entry(it)?, it.build)));
+    let in_log = in_log.chain(ruled.into_iter().map(|(it, entry)| (entry, it.build)));
     let oldest_first = (BTreeMap::from_iter(in_log).into_iter())
         .map(|(index, build)| (build, FoundSignature::Entry(index)))
         .chain(unordered.into_iter().map(|it| (it.signature.build, FoundSignature::Unordered(it))));

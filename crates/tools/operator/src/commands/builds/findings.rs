@@ -11,7 +11,7 @@ use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
-use super::decisions::{Decision, Observation, Origin, decisions, was_undone};
+use super::decisions::{Decision, Observation, Origin, decisions, last_words, was_undone};
 use super::lost_end::follows_retirements;
 use super::observing::translate;
 use super::receipts::Receipt;
@@ -69,12 +69,21 @@ impl Findings {
         let receipt =
             export.and_then(|it| Receipt::find(session.history(), &it.history, &module.name));
         let settled = services.get(&module.name).filter(|_| receipt.is_some_and(Receipt::is_whole));
+        let gap = settled.filter(|_| receipt.is_some_and(Receipt::has_gap));
+        let spoken_of = gap.map(|it| last_words(session.history(), it.active));
         let with_finding = |mut decision: Decision| {
             let mut finding = self.finding(&decision, is_first && decision.is_pending);
+            let is_enforced =
+                decision.observation.as_ref().is_some_and(|it| it.observers.is_nobody());
             // Whatever observers such a bug has here are newer than the export's.
             let is_settled = |&bug: &BugId| {
                 settled.is_some_and(|it| {
-                    services.standing(Signature { build: it.active, bug }).is_some()
+                    let here = Signature { build: it.active, bug };
+                    // But one that was left out may since have been detected here, and so pass for new.
+                    let may_be_left_out = is_enforced
+                        && (spoken_of.as_ref())
+                            .is_some_and(|it| !it.contains_key(&services.first_name(here)));
+                    services.standing(here).is_some() && !may_be_left_out
                 })
             };
             if decision.origin == Origin::Export && finding.names.keys().any(is_settled) {

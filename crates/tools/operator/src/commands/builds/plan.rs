@@ -231,8 +231,9 @@ impl Planner<'_> {
         };
         let bug = names.iter().filter(|it| it.1.is_same).map(|it| *it.0).find(is_apart);
         let link = bug.map(|bug| Moved::link(bug, entry));
-        let same = names.iter().find(|it| it.1.is_same).map(|it| *it.0);
-        let undone = decision.undone.iter().filter_map(|&it| Some(Moved::link(same?, it)));
+        // A later build may have a bug that this one lacks.
+        let same = names.iter().find(|it| it.1.is_same).map_or(signature.bug, |it| *it.0);
+        let undone = decision.undone.iter().map(|&it| Moved::link(same, it));
         let (services, build) = (self.services, self.build);
         self.plan.links.extend(
             undone.chain(link).filter(|it| !services.knows(Signature { build, bug: it.to })),

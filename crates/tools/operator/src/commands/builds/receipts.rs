@@ -26,6 +26,7 @@ pub(crate) struct Receipt {
     pub at: LogIndex,
     /// Whether the export has no later word, and so says nothing new.
     is_last: bool,
+    is_complete: bool,
     is_superseded: bool,
 }
 
@@ -44,7 +45,7 @@ impl Receipt {
             let at = entry_of(&noted, it.carried).or(entry_of(&noted, it.left_out))?;
             let is_superseded =
                 nth == 0 && is_complete && noted.contains_key(&inherited(it.carried));
-            Some(Self { word, at, is_last: nth == 0, is_superseded })
+            Some(Self { word, at, is_last: nth == 0, is_complete, is_superseded })
         })
     }
 
@@ -65,6 +66,11 @@ impl Receipt {
     /// Whether all of the export's words have been weighed before.
     pub fn is_whole(self) -> bool {
         self.is_last
+    }
+
+    /// Whether an import of those words lacked a build for one of the export's bugs.
+    pub fn has_gap(self) -> bool {
+        !self.is_complete
     }
 
     /// Whether that was done by another fleet, whose own export this one has imported.
