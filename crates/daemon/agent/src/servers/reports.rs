@@ -205,7 +205,11 @@ fn prepare(
     input: Bytes,
     clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
+    let is_current = agent.current_builds(service).is_some();
     let Builds { mut loaded, own, lacks_some } = agent.builds(service, Some(program));
+    // A renamed read cannot be followed back to the server's build, so it waits while that may yet arrive.
+    let must_match = !reported.write && (lacks_some || !is_current);
+    let is_match = |it: &Detection| BugName::id_covers(it.bugs[0], reported.name.id());
     let lacks_site = |program: &Program| !program.has_site_of(reported.name.id());
     loaded.sort_by_key(|it| lacks_site(&it.1));
     if own.is_some() && own == loaded.first().map(|it| it.0) {
@@ -217,6 +221,7 @@ fn prepare(
         if nth == 0 || !lacks_site(program) {
             match prepare_at_any_port(agent, *build, program, reported, &input, clients) {
                 Err(why) => refusal.get_or_insert(why),
+                Ok((found, _)) if must_match && !is_match(&found) => refusal.insert(Refusal::Busy),
                 outcome => return outcome,
             };
         }
