@@ -2,7 +2,7 @@
 
 Trigger: four new hosts join, the four members leave, and the new members all lose their disks.
 Control: `cordon status --wait` and the audit succeed just before that.
-Expected failure: the audit finds no evidence, since every replica had become a member.
+Before the fix: the audit finds no evidence, since every replica had become a member.
 """
 
 import shutil
@@ -11,10 +11,10 @@ from rig.fleet import FoundedFleet
 from rig.host import Host
 from rig.program import each, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("core-400")
+@fixed_bug("core-400")
 def case():
     fleet = FoundedFleet()
     for number in range(3):

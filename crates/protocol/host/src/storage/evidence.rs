@@ -174,7 +174,8 @@ impl EvidenceCopier {
         if (may_take_over || has_changed) && !cx.chain.committee().has(cx.me) {
             self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
         }
-        if may_take_over || (has_changed && cx.chain.has_spare_replicas()) {
+        let may_be_spare = has_changed || (installed.successor.is_some() && changes > 0);
+        if may_take_over || (may_be_spare && cx.chain.has_spare_replicas()) {
             self.want_own(cx);
         }
         let all = installed.block.batch.signatures();

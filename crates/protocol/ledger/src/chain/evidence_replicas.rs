@@ -8,7 +8,7 @@ impl Chain {
     /// The hosts that keep a signature's evidence in addition to the members, in case every member
     /// loses it.
     ///
-    /// In a small fleet the draw may hit only the members that ordered it. *Spare* replicas then follow the drawn ones.
+    /// In a small fleet the draw may hit only the members that ordered it, or the present ones. *Spare* replicas then follow the drawn ones.
     pub fn evidence_replicas(&self, signature: Signature) -> Vec<HostId> {
         let mut replicas = self.drawn_replicas(signature).to_vec();
         if self.has_spare_replicas()
@@ -17,11 +17,17 @@ impl Chain {
             let certifiers = self.certifiers(index);
             let is_new =
                 |host, earlier: &[HostId]| !earlier.contains(&host) && !certifiers.contains(&host);
-            let outside =
-                (0..EVIDENCE_REPLICAS).filter(|&at| is_new(replicas[at], &replicas[..at]));
-            for _ in outside.take(OUTSIDE_REPLICAS_MIN).count()..OUTSIDE_REPLICAS_MIN {
-                let others = self.fleet.hosts().filter(|&host| is_new(host, &replicas));
-                replicas.extend(others.min_by_key(|it| rank(seed_of(signature), it.0.into())));
+            // The second round adds hosts only once some certifiers have left.
+            for inside in [certifiers, &Vec::from_iter(self.committee().hosts())] {
+                let distinct =
+                    (0..replicas.len()).filter(|&at| is_new(replicas[at], &replicas[..at]));
+                let keepers = distinct.map(|at| replicas[at]).chain(certifiers.iter().copied());
+                let outside = keepers.filter(|it| !inside.contains(it) && self.fleet.has(*it));
+                for _ in outside.take(OUTSIDE_REPLICAS_MIN).count()..OUTSIDE_REPLICAS_MIN {
+                    let others = self.fleet.hosts();
+                    let others = others.filter(|it| !inside.contains(it) && is_new(*it, &replicas));
+                    replicas.extend(others.min_by_key(|it| rank(seed_of(signature), it.0.into())));
+                }
             }
         }
         replicas
