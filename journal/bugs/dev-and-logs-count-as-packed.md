@@ -1,6 +1,6 @@
 # A file under `/dev` or `/var/log` is taken to be absent on real machines
 
-Ids: core-382. Fixed.
+Ids: core-382, verdict-422. Fixed.
 
 **Found by** an independent test of the core, when a control of verdict-284's case failed with its folder in `/dev/shm`.
 
@@ -8,8 +8,10 @@ Ids: core-382. Fixed.
 
 **Cause.** Every build has the empty folders of `SYSTEM_FOLDERS` (`build/pack.rs`). `KnownFolders` takes each folder of a build for one that holds all that its server needs, except those in `MADE_UP` (`sandbox/lacks.rs`). That list lacks `/dev` and `/var/log`, so no miss under them is noted.
 
-**Fix.** There is now one list. Six devices that programs merely try, such as `/dev/tty`, count as optional, and so does a log that start-up only creates or tests for. The supervisor applies this, so it holds for stored builds too.
+**Fix.** There is now one list. Six devices that programs merely try, such as `/dev/tty`, count as optional, and so does a log that start-up appends to. A build of 0.2.0 gains this with `cordon upgrade`.
 
-**Cost.** A request that opens another missing file there is `unchecked`, as it is elsewhere. Naming its subfolder in `files` settles that.
+**Incomplete at first, verdict-422.** To spare such a log, the supervisor ignored every path under `/var/log` that start-up only tested for. An independent test of the fix had a legitimate request taken for an exploit, by a server that opens its log only if `access` finds the folder. The replay library now makes the exception, since it sees `O_APPEND`.
 
-**Test.** The case `files_under_dev_and_logs.py`.
+**Cost.** A request that opens another missing file there, or calls `stat` on one, is `unchecked`, as it is elsewhere. A crash gets no signature [if an empty file there turns it away](empty-file-turns-an-attack-away.md). Naming its subfolder in `files` settles that.
+
+**Test.** The cases `files_under_dev_and_logs.py` and `log_that_start_up_tests_for.py`.

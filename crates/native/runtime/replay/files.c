@@ -62,8 +62,10 @@ static long answer_open(const struct call *call) {
     if (resolved < 0) return resolved;
     const int flags = call->number == SYS_creat ? O_CREAT | O_WRONLY | O_TRUNC : (int)rest[0];
     const mode_t mode = rest[call->number != SYS_creat] & ALLPERMS & ~creation_mask;
-    /* The program may read what a real machine has there. */
-    if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, IN_EXISTENCE, &(struct stat){0});
+    /* The program may read what a real machine has there. No server needs the old log that it appends to. */
+    const bool is_log = flags & O_APPEND && !serves_requests && strncmp(path, "/var/log/", strlen("/var/log/")) == 0;
+    if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying && !is_log)
+        look_up(path, IN_EXISTENCE, &(struct stat){0});
     const bool wants_folder = flags & O_DIRECTORY || ends_in_slash(rest[-1]);
     if (flags & O_CREAT && ends_in_slash(rest[-1])) return -EISDIR;
     if (flags & O_CREAT && flags & O_EXCL) imagine_taken(path, false);

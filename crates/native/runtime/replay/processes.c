@@ -43,19 +43,26 @@ static void note_if_host_is_full(long error) {
     if (error == EAGAIN) tell(MESSAGE_REFUSED, SYS_clone, REFUSED_BY_HOST, -1);
 }
 
+static __typeof__(&pthread_create) real_pthread_create;
+static __typeof__(&thrd_create) real_thrd_create;
+
+/* `dlsym` clears what `dlerror` has to tell, so only a thread that an earlier constructor makes may wait for this. */
+__attribute__((constructor)) static void find_makers_of_threads(void) {
+    real_pthread_create = dlsym(RTLD_NEXT, "pthread_create");
+    real_thrd_create = dlsym(RTLD_NEXT, "thrd_create");
+}
+
 /* A new thread is not diverted. These also fail for a stack that is too large, but then with another `errno`. */
 EXPORTED int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*work)(void *), void *argument) {
-    static __typeof__(&pthread_create) real;
-    if (!real) real = dlsym(RTLD_NEXT, "pthread_create");
-    const int result = real(thread, attributes, work, argument);
+    if (!real_pthread_create) find_makers_of_threads();
+    const int result = real_pthread_create(thread, attributes, work, argument);
     if (result == EAGAIN) note_if_host_is_full(errno);
     return result;
 }
 
 EXPORTED int thrd_create(thrd_t *thread, thrd_start_t work, void *argument) {
-    static __typeof__(&thrd_create) real;
-    if (!real) real = dlsym(RTLD_NEXT, "thrd_create");
-    const int result = real(thread, work, argument);
+    if (!real_thrd_create) find_makers_of_threads();
+    const int result = real_thrd_create(thread, work, argument);
     if (result != thrd_success) note_if_host_is_full(errno);
     return result;
 }

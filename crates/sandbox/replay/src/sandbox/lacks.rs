@@ -67,11 +67,9 @@ impl KnownFolders {
 
     /// Returns `None` if a real server would find nothing there either. `interest` is the number of the message.
     pub fn weigh(&self, name: &str, in_start_up: bool, interest: u32) -> Option<Lack> {
-        // A name that ends in a slash is a folder that was found and listed. No start-up needs an old pid file, or the
-        // old log that it opens to write to.
-        let is_log = name.starts_with("/var/log/") && interest == 0;
-        let is_old = in_start_up && (name.ends_with(".pid") || is_log);
-        (!self.hold(name) && !name.ends_with('/') && !is_old).then_some(
+        // A name that ends in a slash is a folder that was found and listed. No start-up needs an old pid file.
+        let is_old_pid = in_start_up && name.ends_with(".pid");
+        (!self.hold(name) && !name.ends_with('/') && !is_old_pid).then_some(
             match (in_start_up, interest) {
                 _ if name.starts_with('$') => Lack::Variable,
                 _ if name == BACK_END => Lack::BackEnd,
