@@ -18,6 +18,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-46 | [One tolerated copy into a `std::string` excuses all the others](tolerated-copy-excuses-others.md) |
 | cc-47 | [A listed arena that is saved whole loses its data](listed-arena-lacks-its-data.md) |
 | cc-49 | [`--gc-sections` dropped no function](unused-functions-stay-linked.md) |
+| cc-382 | [A waiting coroutine's stack array has no bounds for other code](array-of-a-waiting-coroutine.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | clients-5, K25 | [Attacks that were stopped while the agent was down are lost if the server restarts](counts-end-with-their-server.md) |
 | clients-41 | [A burst of checks makes a host skip its samples](burst-skips-samples.md) |
@@ -25,6 +26,11 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | clients-137 | [An attack that `preadv2`, `splice` or `syscall` has read gets no signature](unrecorded-ways-to-read.md) |
 | clients-140 | [A call of the C library through a pointer is not checked](library-call-through-a-pointer.md) |
 | clients-141 | [A server that spins on a non-blocking read gets no signature](spinning-read.md) |
+| clients-380 | [An attack gets no signature if another process read it for a worker that was already waiting](request-for-a-waiting-worker.md) |
+| clients-381 | [A server that ended beside a stuck agent lost its records](server-ends-beside-a-stuck-agent.md) |
+| clients-382 | [An attack gets no signature if the server skips some of it with `MSG_TRUNC`](discarded-input.md) |
+| clients-383 | [An attack on a Unix socket for datagrams gets no signature](datagram-on-a-unix-socket.md) |
+| clients-410 | [A paused agent that wakes gets no records from a container that has ended](agent-wakes-after-a-container-ends.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
@@ -37,8 +43,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-32 | [A kept exploit lost its bug when it was cut to fit a lower limit](cut-that-lost-the-bug.md) |
 | core-110 | [An exploit whose replay did not finish on another build got no signature there](unfinished-on-another-build.md) |
 | core-260 | [One outbreak took 1.22 s to confirm among liars](late-under-bad-leaders.md) |
-| core-282 | [0.2.0 enrols a host in a fleet that it cannot read, and names another cause](old-join-at-a-new-fleet.md) |
 | core-301 | [A stranded signature cannot be revoked once its bug has been allowed](stranded-signature-allowed.md) |
+| core-402 | [A host that reaches only part of the fleet looks healthy, but gets nothing confirmed](detector-reaches-one-side.md) |
 | K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
 | K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
 | K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |
@@ -78,7 +84,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
 | outside-33, K39 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | record-130, core-132 | [An over-read that has moved is signed on only one build](moved-read-on-one-build.md) |
-| record-132 | [A detector's report is lost if its build is retired while its agent is down](report-outlives-its-build.md) |
 | record-222 | [A server's exploit of exactly 4 MiB is refused](servers-exploit-at-the-limit.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
@@ -89,11 +94,10 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
 | tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
 | tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
-| tools-263 | [`revoke` misses the twin entry of a renamed bug](twin-of-a-renamed-bug.md) |
 | tools-302 | [A host that missed a revocation blocks that bug until it has caught up](blocks-before-it-has-caught-up.md) |
-| tools-321 | [A later export loses to an earlier one if this fleet's build renames the bug](later-export-of-a-renamed-bug.md) |
-| tools-322 | [Exports have no order for a fleet whose build has fixed one of their bugs](exports-with-a-fixed-bug.md) |
-| tools-325 | [An import that waits for approvals keeps an observation that a revocation has ended](approved-import-keeps-observing.md) |
+| tools-422 | [After an import, a signature that was new no longer follows `observe --new`](import-pins-a-new-signature.md) |
+| tools-426, tools-451 | [An override can neither be given nor cleared on a full disk](override-on-a-full-disk.md) |
+| tools-470 | [A later export does not lift a signature if the first export had no decision](first-export-has-no-decision.md) |
 | undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
 | undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
 | undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
@@ -102,11 +106,14 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-132 | [A fault after its own reply ends the worker, with nothing pipelined](fault-after-own-reply.md) |
 | undo-133 | [A relaxed count of requests makes a null pointer end the worker](counted-request-ends-worker.md) |
 | undo-267 | [An earlier job is given up for an attack](earlier-job-is-given-up.md) |
-| undo-280 | [About 1,000 attacks end a gateway that never asks again](gateway-runs-out-of-failures.md) |
 | undo-281 | [A request that `scanf` or a bare `read` brings is never undone](scanf-has-no-checkpoint.md) |
 | undo-282 | [An attack is answered after its handler has waited briefly](attack-after-a-short-wait.md) |
-| undo-340 | [A rewind keeps a registration if another thread has used a second epoll descriptor](registration-in-a-second-set.md) |
-| user-280 | [A harmless call of the C library makes a request impossible to undo](harmless-call-ends-worker.md) |
+| undo-380 | [A small overrun ends the worker if an answered request answers otherwise when it runs again](reply-that-differs.md) |
+| undo-404, undo-400 | [A rewind keeps the time zone that an attack chose](rewind-keeps-a-time-zone.md) |
+| undo-405, undo-401, undo-420 | [A rewind zeroes stored data if a library has its own `read`](foreign-read-leaves-zeros.md) |
+| undo-421 | [An attack is answered if its request has waited, and then allocated in a callback](callback-after-a-wait.md) |
+| undo-450 | [A rewind zeroes stored data if a library has its own `read` and the stack has no limit](foreign-read-on-an-unlimited-stack.md) |
+| undo-451 | [A client is dropped if its coroutine outlives the program's first thread](coroutine-outlives-the-first-thread.md) |
 | user-281 | [An attack is not undone if the server drains its datagrams first](drained-datagrams.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
 | verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
@@ -128,13 +135,16 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-210 | [A crash that needs a resumed TLS session gets no signature](resumed-session-skips-a-callback.md) |
 | verdict-212 | [An upgrade to a stricter build calls a bug fixed if its evidence was overwritten](overwritten-evidence-at-upgrade.md) |
 | verdict-261 | [A server that encrypts by itself gets no signature](key-from-the-process.md) |
-| verdict-265 | [An attack that needs hundreds of words or bytes is signed late](attack-of-many-needed-bytes.md) |
+| verdict-265, undo-321 | [An attack that needs hundreds of words or bytes is signed late](attack-of-many-needed-bytes.md) |
 | verdict-280 | [The stand-in for another program turns a crash away](helper-turns-a-crash-away.md) |
 | verdict-282 | [A second start with 1 TiB makes harmless requests `unchecked`](harmless-after-a-vast-start.md) |
-| verdict-284 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
-| verdict-286 | [A bug behind an expired certificate gets no signature](bug-behind-an-expired-certificate.md) |
-| verdict-300, verdict-305 | [The evidence keeps a token without which the fault would only come later](token-that-speeds-the-fault.md) |
-| verdict-350 | [A sandbox does not start while its user has many descriptors in flight](descriptors-in-flight.md) |
+| verdict-284, verdict-370 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
+| verdict-381 | [`accept` never times out in the sandbox](accept-times-out.md) |
+| verdict-382 | [Evidence holds another client's value if the server checks its form](value-of-a-checked-form.md) |
+| verdict-383, verdict-404, verdict-371 | [Some results of sockets and files still differ in the sandbox](sockets-and-files-that-differ.md) |
+| verdict-421 | [A file that a replay makes is on another device than its neighbours](files-on-two-devices.md) |
+| verdict-450 | [An attack gets no signature if its request calls `shm_open` or `sem_open`](request-opens-shared-memory.md) |
+| verdict-451 | [A harmless request is `unchecked` if it calls `stat` on its log, or `realpath` on a missing path](harmless-look-at-a-missing-path.md) |
 
 ## Fixed
 
@@ -220,6 +230,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-300, cc-303 | [A program crashed at its first wrapped call if the wrapper was in an archive](wrapper-in-an-archive.md) |
 | cc-301 | [A file with a table of pointers did not compile with `-fdata-sections -save-temps`](table-does-not-assemble.md) |
 | cc-302 | [A signed use after return passed two calls deeper in a recursion](nested-use-after-return.md) |
+| cc-380 | [Small stack arrays had no bounds on a stack from the heap](small-array-in-a-coroutine.md) |
+| cc-381 | [A call of the C library could overrun another thread's stack array unnoticed](array-of-another-thread.md) |
+| cc-400 | [A correct `sprintf` searched the shadow, and every thread](sprintf-among-many-threads.md) |
 | checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](native-false-faults.md) |
 | checks-11 | [An armed server's crash reports lose function names](nameless-crash-reports.md) |
 | checks-70 | [One byte of data took the room from all of OpenSSL's arrays](byte-taken-for-a-stack-guard.md) |
@@ -272,6 +285,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | clients-136 | [A server whose `main` calls `pthread_exit` cannot be built as a service](main-thread-exits.md) |
 | clients-138 | [A correct `%llf` gets a false signature](long-double-shifts-arguments.md) |
 | clients-139 | [The undo log reads all the capacity that `strftime` is given](log-reads-a-stated-capacity.md) |
+| clients-400 | [An ended server's records were lost if its agent woke, and no file could keep them](stuck-agent-and-no-file.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](proofs-named-early.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](padded-bugs.md) |
@@ -330,8 +344,17 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-261 | [The lab never saw one entry on 231 of 40,000 hosts](entry-unseen-on-a-destroyed-machine.md) |
 | core-280 | [A member that cannot replay kept its seat once the substitutes were spent](resigned-without-a-substitute.md) |
 | core-281 | [Members redrew without end for a host whose disk was full](redraws-for-a-full-disk.md) |
+| core-282 | [0.2.0 enrols a host in a fleet that it cannot read, and names another cause](old-join-at-a-new-fleet.md) |
 | core-283 | [Members redrew without end for a host that could not save a term's key](redraws-for-full-keys.md) |
 | core-300 | [Clients that stalled in large bodies kept a full API for 30 s](stalled-large-bodies-fill-the-api.md) |
+| core-360 | [`status --wait` passed while hosts with no seat lacked their evidence](wait-ignores-ordinary-hosts.md) |
+| core-361 | [In a small fleet, only the members kept some evidence](no-replica-outside-the-committee.md) |
+| core-362 | [Every member said `copying` for ever after a stranded signature was barred](copying-after-a-bar.md) |
+| core-380 | [A host that was suspended keeps its lease](suspended-host-keeps-its-lease.md) |
+| core-381 | [An agent aborts if it cannot start a thread](agent-aborts-without-threads.md) |
+| core-382, verdict-422 | [A file under `/dev` or `/var/log` is taken to be absent on real machines](dev-and-logs-count-as-packed.md) |
+| core-400 | [Only the members keep some evidence, once those who ordered it have left](replicas-all-take-seats.md) |
+| core-401 | [A reported read was spent on another build](read-spent-on-another-build.md) |
 | K16 | [A server can start with an old table](table-saved-late.md) |
 | K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
 | K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
@@ -464,6 +487,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | record-8, record-9 | [Hosts whose addresses have changed cannot find each other, and operators cannot find them](renumbered-hosts-never-meet.md) |
 | record-10, record-12 | [An upgrade to a lower `max_request_bytes` stranded longer exploits](longer-than-the-new-limit.md) |
 | record-131 | [A detection's second bug is not signed if only an older build has it](second-bug-of-an-old-build.md) |
+| record-132 | [A detector's report is lost if its build is retired while its agent is down](report-outlives-its-build.md) |
 | record-133 | [One flipped bit in `keys/anchors` keeps a wiped host from catching up](flipped-bit-in-anchors.md) |
 | record-134 | [Any observation makes a host with an older disk block nothing until it catches up](observation-suspends-every-service.md) |
 | record-135 | [Attack records are not saved again after a full disk](attack-records-are-not-saved-again.md) |
@@ -624,6 +648,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-260 | [An import's advice brings back a revocation that was undone](advice-revokes-again.md) |
 | tools-261 | [Importing the same export again undoes later decisions](repeated-import-undoes-decisions.md) |
 | tools-262 | [An import drops a lost signature if its bug was allowed before a second enrolment](lost-signature-after-a-second-enrolment.md) |
+| tools-263 | [`revoke` misses the twin entry of a renamed bug](twin-of-a-renamed-bug.md) |
 | tools-280 | [After a second enrolment, a finished upgrade is called unfinished](finished-upgrade-is-a-gap.md) |
 | tools-281 | [An import drops a lost signature if its bug was allowed before the backup](lost-signature-after-an-allow.md) |
 | tools-282 | [After an import into two builds, `allow` leaves the bug revoked on one](allow-leaves-an-imported-bar.md) |
@@ -637,10 +662,28 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-304 | [Two labs could take one loopback address](two-labs-on-one-address.md) |
 | tools-305 | [`cordon host leave` gave up between two draws](leave-gives-up-between-draws.md) |
 | tools-320 | [A later export lifts a signature for good, in a fleet with another build](later-export-on-another-build.md) |
+| tools-321 | [A later export loses to an earlier one if this fleet's build renames the bug](later-export-of-a-renamed-bug.md) |
+| tools-322 | [Exports have no order for a fleet whose build has fixed one of their bugs](exports-with-a-fixed-bug.md) |
 | tools-323 | [After a failed change of the wire version, the Ansible role refuses a rolling play](role-after-a-failed-wire-change.md) |
 | tools-324 | [`cordon events` ends without trying a webhook that has recovered](events-stop-between-posts.md) |
+| tools-325 | [An import that waits for approvals keeps an observation that a revocation has ended](approved-import-keeps-observing.md) |
 | tools-400 | [A second import does not complete an observation for a host that has joined meanwhile](observer-joins-after-the-import.md) |
 | tools-401 | [The agent replaces an override that is a link](override-is-a-link.md) |
+| tools-410 | [An import drops a lost end's decisions if that end enrolled a build that renames their bugs](lost-enrolment-renames-bugs.md) |
+| tools-411 | [A number that a bug had before an `allow` is refused](old-number-of-an-allowed-bug.md) |
+| tools-412 | [What a second enrolment carries over outweighs a lost end](second-enrolment-speaks-for-operators.md) |
+| tools-413 | [With two operators, an import drops a revocation that followed the `allow` of twin entries](approved-import-allows-a-twin.md) |
+| tools-414 | [An import leaves out an observation, after an earlier import has ended one](third-export-observes-again.md) |
+| tools-420 | [An earlier export brings back a signature that a later one had lifted](earlier-export-signs-an-allowed-bug.md) |
+| tools-421 | [An import drops what followed an `allow`, if the export's service was enrolled again](allowed-before-a-lost-enrolment.md) |
+| tools-423 | [A rollback undoes an `observe off` that is given while it runs](observed-during-a-rollback.md) |
+| tools-424 | [A lost signature that followed an `allow` cannot be imported on a build that renames its bug](lost-signature-of-a-renamed-bug.md) |
+| tools-425 | [The steps for leaving 0.2.0 had the old program pack each service](old-program-builds-the-upgrade.md) |
+| tools-427 | [An import misses a build that is enrolled while it runs](upgraded-during-an-import.md) |
+| tools-440 | [`cordon allow` refuses the name that an upgrade has printed](allow-by-a-new-name.md) |
+| tools-441 | [A second import does not enforce a bug that the first left out](left-out-bug-passes-for-new.md) |
+| tools-442 | [An earlier export signs an allowed bug that the fleet lacked at first](allowed-bug-that-the-build-lacks.md) |
+| tools-450 | [`cordon keygen` on a full disk leaves an empty key](keygen-on-a-full-disk.md) |
 | traitors-1 | [Restarts behind a slow link stretched the lease](slow-link-stretches-the-lease.md) |
 | traitors-2 | [Hosts stayed ready while one cut-off member had a certificate](ready-without-a-lone-certificate.md) |
 | undo-1, undo-2, undo-53, undo-55 | [An answered request runs again on data that others have changed](answered-request-runs-again.md) |
@@ -695,8 +738,18 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-263, undo-264 | [A rewind undoes a registration with epoll that another thread has used](rewind-undoes-anothers-registration.md) |
 | undo-265 | [A signal's handler hides a rewind from the load that it interrupts](handler-hides-a-rewind.md) |
 | undo-266 | [`writev` answers a stopped datagram](writev-answers-dropped-datagram.md) |
+| undo-280 | [About 1,000 attacks end a gateway that never asks again](gateway-runs-out-of-failures.md) |
 | undo-300, undo-301, undo-302 | [A registration that nobody has seen makes a null pointer end the worker](registration-ends-worker.md) |
 | undo-303 | [A worker outruns the note of its connection's registration](late-note-of-a-registration.md) |
+| undo-320 | [A trial takes an earlier attack's signature for the next bug's](trial-takes-another-signature.md) |
+| undo-340 | [A rewind keeps a registration if another thread has used a second epoll descriptor](registration-in-a-second-set.md) |
+| undo-381 | [Coroutines that wait inside `recv` get each other's bytes](coroutines-share-staged-input.md) |
+| undo-382 | [An attack is answered if a library has called back into the server before it](callback-loses-its-client.md) |
+| undo-383 | [A rewind undoes a handler that `sigset` installed](rewind-loses-a-signal.md) |
+| undo-384 | [A count that a logged line stores outlasts a rewind](logged-count-outlives-rewind.md) |
+| undo-385 | [A search leaves a socket option on an innocent client](search-leaves-a-socket-option.md) |
+| undo-402 | [A timer in a library's event loop drops an innocent client](librarys-loop-blames-its-client.md) |
+| undo-403 | [A rewind frees the states of `regexec` if the server has its own `malloc`](rewind-frees-a-matchers-states.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
 | user-2 | [A server that limits its own memory served nobody](own-limit-on-memory.md) |
@@ -707,6 +760,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | user-9 | [An idle datagram server did not name its first attacker](idle-datagram-server-names-nobody.md) |
 | user-220 | [A server that gives each session a namespace gets no signature](session-in-a-new-namespace.md) |
 | user-221 | [A session that checks that it cannot write to its root gets no signature](root-that-looks-writable.md) |
+| user-280 | [A harmless call of the C library makes a request impossible to undo](harmless-call-ends-worker.md) |
 | user-282, user-283 | [An attack after a file transfer gets no signature](attack-after-a-transfer.md) |
 | verdict-1, record-7 | [A revoked write hides every bug behind it](revoked-write-hides-bugs.md) |
 | verdict-2, verdict-12, public-2 | [Answers that Linux never gives earn false signatures](made-up-answers.md) |
@@ -792,11 +846,18 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-281 | [A crash after deleting many missing files gets no signature](crash-after-clearing-files.md) |
 | verdict-283 | [A timer that removes a folder makes every check `unchecked`](timer-removes-a-folder.md) |
 | verdict-285 | [Overwriting one attack holds up the detector's next bug](plain-bug-behind-overwriting.md) |
+| verdict-286 | [A bug behind an expired certificate gets no signature](bug-behind-an-expired-certificate.md) |
+| verdict-300, verdict-305 | [The evidence keeps a token without which the fault would only come later](token-that-speeds-the-fault.md) |
 | verdict-301 | [The evidence keeps a tagged word in a binary read](tagged-word-in-a-binary-read.md) |
 | verdict-302 | [A time-out with a reply hides a fault at the end of the stream](time-out-with-a-reply.md) |
 | verdict-303 | [An upgrade calls a bug fixed because the new build's time-out comes first](time-out-at-upgrade.md) |
 | verdict-304 | [A proxy is refused because it runs a program when its back end is down](proxy-that-raises-an-alarm.md) |
 | verdict-320 | [An attack after four or more file transfers gets no signature](attack-after-many-transfers.md) |
+| verdict-350, verdict-401 | [A sandbox does not start while its user has many descriptors in flight](descriptors-in-flight.md) |
+| verdict-380 | [Evidence holds other clients' tokens if one draw of random bytes made them all](pool-of-random-bytes.md) |
+| verdict-400, verdict-402 | [The minimiser believes a replay that ran short of time or threads](trial-is-believed-wrongly.md) |
+| verdict-403 | [A replay is clean although its host has refused it a thread](replay-refused-a-thread.md) |
+| verdict-420 | [A replay's first thread makes `dlerror` forget](first-thread-clears-an-error.md) |
 | W9 | [A host starts on a forged block that its snapshot covers](forged-block-under-a-snapshot.md) |
 | W10 | [One revocation leaves a bug blocked if two variants were detected at once](two-names-at-once.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |

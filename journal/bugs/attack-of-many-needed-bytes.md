@@ -37,7 +37,7 @@ With the later fixes for leaks, `examples/run trial openssl DIR --seed 6211 --va
 | `stale-responders` | 4,163 | **2,044**, 1,670, **3,120**, **2,521** |
 | `unknown-psk-mode` | 1,115 | 1,089, 1,046, 982, 1,280 |
 
-In one run each, Redis took up to 844 ms, gearmand 391, memcached 226, `nginx-tls` 220 and dnsmasq 50. rsync was not measured again.
+In one run each, Redis took up to 844 ms, gearmand 391, memcached 226, `nginx-tls` 220 and dnsmasq 50. rsync was not measured again. [On idle cores](../runs/cost-of-0.3.0.md#at-5fbb9d5d), two of OpenSSL's bugs still miss the 2 s.
 
 **Cost.** A long search takes about twice the processor time, on up to four cores. A host with one or two cores plays nothing ahead, nor does one whose server makes a thread or process for the request. The first version caused [two leaks](trial-is-believed-wrongly.md). If a fault comes only now and then, a second search within 10 s finds the same evidence as the first.
 

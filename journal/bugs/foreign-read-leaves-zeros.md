@@ -1,6 +1,6 @@
 # A rewind zeroes stored data if a library has its own `read`
 
-Ids: undo-401, undo-405. Partly fixed. Ids: undo-420. Fixed.
+Ids: undo-405. Open. Ids: undo-401, undo-420. Fixed.
 
 **Found by** an independent test of fixes to the runtime. It came with [the fix for coroutines](coroutines-share-staged-input.md).
 

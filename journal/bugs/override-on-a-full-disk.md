@@ -1,6 +1,6 @@
 # An override can neither be given nor cleared on a full disk
 
-Ids: tools-426, tools-451. Partly fixed.
+Ids: tools-426. Open. Ids: tools-451. Fixed.
 
 **Found by** an independent test of the operator's tools, with a full file system under `keys`.
 

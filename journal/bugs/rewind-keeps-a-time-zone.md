@@ -1,6 +1,6 @@
 # A rewind keeps the time zone that an attack chose
 
-Ids: undo-400, undo-404. Partly fixed.
+Ids: undo-404. Open. Ids: undo-400. Fixed.
 
 **Found by** an independent test of fixes to the runtime.
 

@@ -144,5 +144,6 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [One scenario on many machines](lab-many-machines.md): how the lab's instances agree on faults and on clocks.
 - [The lab, once hosts enforce before the log](lab-confirm-first.md): timing the two apart, and finding out why a host was late.
 - [The audit](independent-audit.md): a second checker in Python that shares nothing with the code.
+- [One name for a bug](one-name-for-a-bug.md): how an import compares two logs whose builds name a bug differently.
 - [Promises that seem to conflict](promises-that-seem-to-conflict.md): which statement stands, and whether the code keeps it.
 - [One fleet driver, and three judges](one-driver.md): what the Python rigs share, and why no judge was retired.

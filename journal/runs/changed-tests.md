@@ -970,3 +970,17 @@ No second reader has checked these.
 | `calls.rs` uses `semget` and `mq_open` for calls that the sandbox lacks. `notes.c` ends its datagram with a zero. `servers/upgrades.rs` expects the receipt | As strict |
 | The sidecar's rig fails after 120 s, where it hung | Stricter |
 | `write_fails.py` floods only the attacker, so that its build is quick | Not read by another |
+
+`write_fails.py` and the move of `rig/stranded.py` have since been read, and are as strict. `env_clear` in `corpus.rs` gives `deep_recursion` a few KB more of stack.
+
+## Changes after 97854cde
+
+| Change | Verdict |
+|---|---|
+| `server_ends_beside_a_stuck_agent.py` waits until the paused agent has an unread message | **Looser.** The first form still fails, so clients-381 stays open, with an expected failure in the sidecar's tests |
+| `crossings.cpp` no longer rewinds across `tzset` | Accepted: that call commits again, which undo-404's control asserts |
+| The audit lets a spare replica ask for evidence | As strict for all others. It does not check that spares hold their copies |
+| `examples/outbreak.py` waits for the bug's own signature | As strict or stricter |
+| `no_more_threads.py`, `twin_of_a_renamed_bug.py`, `import_pins_a_new_signature.py`, `hearsay.rs` | As strict |
+| `descriptors_in_flight.py`, `sockets_and_files_that_differ.py`, `exploit_behind_other_file_calls.py`, `bug_behind_an_expired_certificate.py`, `short_token_that_speeds_the_fault.py`, `array_of_a_waiting_coroutine.py`, `override_on_a_full_disk.py` | As strict or stricter |
+| The expected failures in `pool_of_random_bytes.py`, `value_of_a_checked_form.py` and `discarded_input.py`, and those of undo-281 and user-281, were turned or narrowed | Not read by another |

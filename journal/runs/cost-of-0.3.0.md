@@ -98,6 +98,42 @@ No run blocked a legitimate request. The measurement's limit of 100 s cut off th
 The servers' delay is [verdict-265](../bugs/attack-of-many-needed-bytes.md). With the usual 350 variants, on a loaded machine, OpenSSL's trial passed at 4249bfa4, though one bug took 13.8 s.
 Catch-up and the worst of `thirty-bugs` are still later than in 0.2.0, and that cause is not found. A sandbox still hashes its build as it starts, and each host now [starts each harness once](../bugs/slow-starting-harness-is-late.md).
 
+## At 5fbb9d5d
+
+A fresh machine of the same kind ran 8c539b8b and 5fbb9d5d in turn, three times each. Later commits were not measured. The commands are those of the other sections, with `--rounds 2 --seed 402` for the servers' speed, so each share is the better of two rounds.
+"Cut off" means that the measurement's own limit ended the run: 100 s for OpenSSL, and 120 s for a scenario. `bad-leaders` left no result in either commit's first run, probably for that reason.
+
+| Milliseconds | 8c539b8b | 5fbb9d5d |
+|---|---|---|
+| OpenSSL: `long-name` | 119, 109, 103 | 452, 504, 506 |
+| `many-protocols` | 67, 54, 80 | 539, 596, 575 |
+| `long-list` | 263, 279, 322 | **2,056, 2,063, 2,129** |
+| `stale-responders` | 189, 245, 188 | **2,601, 2,670, 2,566** |
+| `unknown-psk-mode` | Cut off, 146, 179 | Cut off, 1,252, 1,153 |
+| Variants that passed | 0, 0, 0 | 0, 0, 0 |
+| `bad-leaders`: confirmed, worst | None, 794, 483 | None, 377, 357 |
+| Last host immune, worst | None, 901, 627 | None, 562, 463 |
+| Breaches of `log_deadline` | None, **1**, 0 | None, 0, 0 |
+| `thirty-bugs`: confirmed, worst | 756, **1,151**, 663 | **1,977, 1,422, 1,469** |
+| Confirmed, median | 283, 330, 296 | 434, 485, 406 |
+| Last host immune, worst | 1,514, 1,342, 1,039 | **2,701, 2,048, 2,219** |
+| Breaches of `deadline`, of 150 | 0, **1**, 0 | **29, 31, 20** |
+| Breaches of `log_deadline` | **1, 4, 3** | **50, 53, 43** |
+| Warm replay of nginx, median | 4.6, 6.0, 6.4 | 6.5, 7.6, 7.4 |
+| Warm replay of Redis, median | 6.8, 7.5, 6.7 | 24.6, 26.1, 26.7 |
+
+| Share of the plain build's speed | 8c539b8b | 5fbb9d5d |
+|---|---|---|
+| nginx: no signature | 0.96, 0.98, 0.95 | 0.95, 0.94, 0.93 |
+| 32 signatures | 0.55, 0.59, 0.55 | 0.55, 0.51, 0.53 |
+| Detector | 0.32, 0.34, 0.32 | 0.30, 0.28, 0.29 |
+| Redis: no signature | 0.99, 1.01, 1.00 | 0.98, 0.98, 0.98 |
+| 32 signatures | 0.76, 0.79, 0.73 | 0.71, 0.66, 0.70 |
+| Detector | 0.59, 0.58, 0.56 | 0.52, 0.52, 0.51 |
+
+A whole run took 3,091 to 3,172 s of CPU at 8c539b8b, and 3,353 to 3,445 s at 5fbb9d5d. The virtual cores waited 23, 125 and 22 s for the host, and 66, 54 and 30 s. No run blocked a legitimate request.
+**`thirty-bugs` is clearly worse than in 0.2.0,** and the cause is not found. It was level at d6780111, so a search should start there.
+
 ## A protected server
 
 - **Commits:** 8c539b8b and 52c7fb57, which is later than the commit above, in turn, three times each, with no warm-up.
