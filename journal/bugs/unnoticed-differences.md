@@ -3,7 +3,11 @@
 Ids: sandbox-23. Partly fixed. [A file that start-up misses](../decisions/unknown-bytes.md#the-limits) has an expected failure in `files.rs`.
 
 The native engine left only files. A listing of a shared folder now counts as a miss, as does a constructor's, and `build` names every one. A crash counts only if it recurs after a start-up that finds those files, empty.
-No replay can know what their contents would change. We tried signing no crash after a start-up that has missed a file. That ended the false signature, but also those of real crashes that have nothing to do with the file, as in `asking_for_a_missing_file_hides_no_real_fault`, and it failed two tests of `files.rs`. [Two of the six example servers](../decisions/missing-files.md) miss files there, so it was undone. The tests are in `fidelity.rs` and `files.rs`. The rest of this file describes the twin.
+No replay can know what their contents would change. We tried signing no crash after a start-up that has missed a file. That ended the false signature, but also those of real crashes that have nothing to do with the file, as in `asking_for_a_missing_file_hides_no_real_fault`, and it failed two tests of `files.rs`. [Two of the six example servers](../decisions/missing-files.md) miss files there, so it was undone. The tests are in `fidelity.rs` and `files.rs`.
+
+## Superseded: the WebAssembly engine
+
+The rest of this file describes the engine that 0.2.0 deleted. None of it applies to the native sandbox.
 
 **How it showed.** After the fixes for [the C library](library-unlike-glibc.md) and for [pointers](native-pointers.md), more programs that run cleanly under AddressSanitizer were found to have a fault in the sandbox. Such a fault can get a signature.
 The other way round, a use after `munmap` and a division of vectors by zero were clean.

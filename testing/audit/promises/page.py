@@ -69,7 +69,7 @@ def summary(seen):
     count = Counter(status(*each) for each in seen.values())
     breached = [row for row, (check, _) in seen.items() if check.startswith("Breached")]
     unexplained = [row for row in breached if not seen[row][1]]
-    words = f"Of the {len(seen)} rows, {count['Holds']} hold and {count['Unknown']} are unknown."
-    words += f" **{len(breached)} {'was' if len(breached) == 1 else 'were'} seen to break** in their latest check" + f" ({', '.join(breached)})" * bool(breached)
-    words += f". **Another {count[OPEN_BUG]} are broken by an open bug**, though their latest check saw no breach."
+    words = f"Of the {len(seen)} rows, {count['Holds']} hold, {count['Unknown']} are unknown, and **{len(breached) + count[OPEN_BUG]} are broken**."
+    words += " An open bug breaks a row in a case that this page's check may not try."
+    words += f" The check itself broke {', '.join(breached)}." * bool(breached)
     return words + f" No open bug is known to explain the breach of {', '.join(unexplained)}." * bool(unexplained)
