@@ -6,8 +6,8 @@ Ids: ledger-2. Fixed.
 
 **Cause.** Writes and syncs succeed on a file that has no name.
 
-**Fix.** Each write and each sync checks that the open file is still the one that `data/store` names, and that it has not shrunk. The engine checks too, at least once a second and before
-it answers anything after 100 ms of quiet, and exits if the check fails. The next start is that of a host that has lost its disk.
+**Fix.** Each write and each sync checks that the open file is still the one that `data/store` names, and that it has not shrunk. The engine has the store's thread check too: after a failed write,
+when an operator sends anything, and otherwise every 5 s. It exits if the check fails. The next start is that of a host that has lost its disk.
 
 **Test.** `nothing_counts_as_saved_once_the_store_is_deleted_replaced_or_cut_short`, in `crates/daemon/agent/src/files/disk.rs`.
 

@@ -74,9 +74,13 @@ pub const KEY_WRITE_RETRY: Duration = Duration::from_secs(1);
 /// A delayed flush starts up to this much sooner if the engine is awake. A pulse wakes it that often, so no timer has to.
 pub const FLUSH_EARLY: Duration = Duration::from_millis(500);
 
-/// A turn of the engine begins by checking that the store's file is still in its place, unless it
-/// did so this recently. Even an idle host then cannot tell `cordon status` that all is well.
-pub const STORE_CHECK_EVERY: Duration = Duration::from_millis(100);
+/// Each write checks that the store's file is still in its place. A host that writes nothing checks this often, which
+/// is seldom because each check wakes a thread.
+pub const STORE_CHECK_EVERY: Duration = Duration::from_secs(5);
+/// An operator's message brings that check forward, so that a host without a store does not go on telling
+/// `cordon status` that all is well. Such checks are at least this far apart.
+pub const STORE_CHECK_GAP_MIN: Duration = Duration::from_millis(100);
+
 /// How long the engine waits for a read before it goes on without the result.
 pub const READ_WAIT_MAX: Duration = Duration::from_millis(50);
 /// While this many reads are late, peers' requests for stored data are dropped. They ask again, or ask another host.
