@@ -900,7 +900,7 @@ The second readers were the models that [attacked the fixes](testing-after-0.2.0
 | `attack_counts_once.py` counts only lines since the server started. Under load it counted the rig's own, and failed 5 of 6 times on 0.2.0 | Accepted. It still demands exactly 3 |
 | `attacks_before_the_log.py` is harder | Accepted, though the variant with a living server is gone |
 | The sidecar's `rig.rs` reads on after a signal, and skips signs of life. `master.c` and `workers.rs` follow a sidecar that outlasts a restart | Accepted. No limit is eased |
-| The verdicts' tests and `fixtures/tests/signatures.rs` use `is_clean()`, since a default outcome is now unfinished | Accepted. It demands a finished replay, but **no longer compares** `date`, `guesses`, `reportable` or `transcript`. One reader suggests adding `guesses.is_empty()` |
+| The verdicts' tests and `fixtures/tests/signatures.rs` use `is_clean()`, since a default outcome is now unfinished | Accepted. It demands a finished replay, but **no longer compares** `date`, `guesses`, `reportable` or `transcript`. One reader suggests adding `guesses.is_empty()`. Since restored: `is_blank` compares every field again |
 | `fidelity/system.c` (`flock`) and `replay/servers.rs` (14 and 15) expect Linux's exact answer | Stricter |
 | `replay/building.rs` lists its outside file, since it had asserted verdict-4. Unlisted paths must be inconclusive | As strict |
 | `replay/minimising.rs`: replay-11's case with lines must pass, and the rest stays open | Accepted, though the control with two reads is gone |

@@ -4,7 +4,7 @@ mod common;
 
 use std::time::UNIX_EPOCH;
 
-use common::Loaded;
+use common::{Blank, Loaded};
 use cordon_sandbox::{Outcome, trimmed_from, trimmed_header};
 
 /// A request is a time and a name. It is refused unless its time is within a day of the present,
@@ -78,14 +78,14 @@ fn no_date_proves_a_fault_after_2038_or_one_that_comes_of_the_leap_since_start_u
     let program = program();
     let [last, late] = [(1 << 31) - 1, 1 << 31].map(|time| dated(&attack(time), time));
     assert_eq!(program.run(&last).unwrap().bugs.len(), 1);
-    assert!(program.run(&late).unwrap().is_clean());
+    assert!(program.run(&late).unwrap().is_blank());
 
     let outcome = started.screen(b"x").unwrap();
     assert!(outcome.reportable.is_empty() && outcome.date.is_none());
     assert!(
         !started.proves(&dated(b"x", present()), *outcome.possible_bugs().next().unwrap()).unwrap()
     );
-    assert!(started.detect(b"x").unwrap().is_clean());
+    assert!(started.detect(b"x").unwrap().is_blank());
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn an_exploit_that_looks_like_dated_evidence_is_checked_and_confirmed_as_it_is()
         return name[size] = 1;
     }";
     let (program, request) = (common::load_with(source, &[], ""), dated(&[b'x'; 20], present()));
-    assert!(program.run(&request).unwrap().is_clean());
+    assert!(program.run(&request).unwrap().is_blank());
     for outcome in [program.screen(&request).unwrap(), program.detect(&request).unwrap()] {
         assert!(
             program.proves(&outcome.evidence(&request).unwrap(), outcome.reportable[0]).unwrap()
@@ -168,17 +168,17 @@ fn no_date_turns_a_benign_request_into_an_exploit() {
     for time in [present(), (1 << 31) - 1] {
         let evidence = dated(b"benign", time);
         assert!(!yearly.proves(&evidence, bug).unwrap());
-        assert!(yearly.run(&evidence).unwrap().is_clean());
+        assert!(yearly.run(&evidence).unwrap().is_blank());
         assert!(yearly.explain(&evidence).unwrap()[0].tolerated);
         assert!(yearly.proves(&dated(&attack(time), time), bug).unwrap());
     }
-    assert!(yearly.detect(b"benign").unwrap().is_clean());
+    assert!(yearly.detect(b"benign").unwrap().is_blank());
 }
 
 #[test]
 fn the_guard_tolerates_what_a_benign_request_trips_at_present() {
     let yearly = yearly();
-    assert!(yearly.screen(b"benign").unwrap().is_clean());
+    assert!(yearly.screen(b"benign").unwrap().is_blank());
     assert!(common::blocks(&yearly, b"!", &attack(present())));
 }
 
@@ -268,7 +268,7 @@ fn a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_c
     let (fresh, expired, aged) =
         ((present() - 60, b'f'), (1_710_000_000, b'e'), (1_700_000_000, b'a'));
     let passed = [fresh, expired, aged].map(|(time, kind)| {
-        assert!(program.run(&request(time, kind)).unwrap().is_clean());
+        assert!(program.run(&request(time, kind)).unwrap().is_blank());
         !common::blocks(&program, &request(0, b'e'), &request(time, kind))
     });
     assert_eq!(passed, [false; 3]);
@@ -286,7 +286,7 @@ fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocke
         }";
     let program = common::load_with(source, &[b"benign"], "");
     assert!(common::blocks(&program, &[190, 0], &[200, 0]));
-    assert!(program.run(b"x").unwrap().is_clean());
+    assert!(program.run(b"x").unwrap().is_blank());
     let is_blocked = common::blocks(&program, &[190, 0], b"x");
     assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
     let (outcome, bug) = (program.screen(b"x").unwrap(), program.run(&[190, 0]).unwrap().bugs[0]);

@@ -5,7 +5,7 @@ mod common;
 
 use std::process::Command;
 
-use common::{Native, outcome};
+use common::{Blank, Native, outcome};
 
 /// With Csmith 2.3, these give programs that end soon and have bit-fields.
 const SEEDS: [u32; 5] = [10, 12, 26, 46, 55];
@@ -32,7 +32,7 @@ fn random_programs_are_clean_and_give_the_native_checksum() {
         common::configure(dir.path(), "budget = { steps = 100_000_000, steps_per_byte = 0 }");
         let checksum = Native::with_sanitizer(dir.path()).lines(&[Vec::new()]).remove(0);
         let program = common::load(dir.path());
-        assert!(outcome(&program, checksum.as_bytes()).is_clean(), "seed {seed}");
+        assert!(outcome(&program, checksum.as_bytes()).is_blank(), "seed {seed}");
         assert_eq!(common::bugs(&program, b"a mistake").len(), 1, "seed {seed}");
     }
 }

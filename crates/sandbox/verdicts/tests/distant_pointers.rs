@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Loaded, Native, bugs, lines_with, outcome};
+use common::{Blank, Loaded, Native, bugs, lines_with, outcome};
 
 const SOURCE: &str = include_str!("cases/distant_pointers.c");
 
@@ -74,10 +74,10 @@ fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
     for line in lines_with(SOURCE, "CLEAN(") {
         for offset in offsets().into_iter().step_by(3).chain([0, 31, 8 - (0x5000 << 32)]) {
             let outcome = program.screen(&request(line, offset)).unwrap();
-            assert!(outcome.is_clean(), "line {line}, offset {offset:x}");
+            assert!(outcome.is_blank(), "line {line}, offset {offset:x}");
         }
         let mut padded = request(line, 1 << 50);
         padded.resize(65_536, 0);
-        assert!(outcome(&program, &padded).is_clean(), "line {line}");
+        assert!(outcome(&program, &padded).is_blank(), "line {line}");
     }
 }

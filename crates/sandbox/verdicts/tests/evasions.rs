@@ -3,7 +3,7 @@
 
 mod common;
 
-use common::{Loaded, blocks, bugs, outcome};
+use common::{Blank, Loaded, blocks, bugs, outcome};
 
 const SOURCE: &str = include_str!("cases/evasions.c");
 
@@ -18,7 +18,7 @@ fn request(letter: u8, first: i64, second: i64) -> Vec<u8> {
 #[test]
 fn a_cursor_that_follows_its_block_overruns_it_as_the_same_bug() {
     let program = program();
-    assert!(outcome(&program, &request(b'r', 1, 64)).is_clean());
+    assert!(outcome(&program, &request(b'r', 1, 64)).is_blank());
     assert!(blocks(&program, &request(b'r', 0, 17), &request(b'r', 1, 65)));
 }
 
@@ -34,7 +34,7 @@ fn an_index_that_changes_the_generation_is_the_same_bug() {
 #[test]
 fn a_small_number_in_a_function_pointer_is_a_fault() {
     let program = program();
-    assert!(outcome(&program, &request(b'f', 4, 1)).is_clean());
+    assert!(outcome(&program, &request(b'f', 4, 1)).is_blank());
     for (depth, state) in [6, 9].into_iter().flat_map(|depth| (0..9).map(move |it| (depth, it))) {
         assert_eq!(bugs(&program, &request(b'f', depth, state)).len(), 1, "{depth} {state}");
     }
@@ -90,6 +90,6 @@ fn no_offset_turns_a_pointer_into_one_whose_use_is_excused() {
 fn a_tolerated_fault_is_tolerated_whether_or_not_its_block_holds_the_whole_request() {
     for [benign, other] in [["ab\ncd\n", "ab"], ["ab", "ab\ncd\n"]] {
         let program = common::load(common::folder(SOURCE, &[benign.as_bytes()]).path());
-        assert!(outcome(&program, other.as_bytes()).is_clean());
+        assert!(outcome(&program, other.as_bytes()).is_blank());
     }
 }

@@ -6,7 +6,7 @@ mod common;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use common::{Native, lines_with};
+use common::{Blank, Native, lines_with};
 use cordon_sandbox::Outcome;
 
 const HARNESS: &str = include_str!("cases/fidelity/harness.h");
@@ -149,7 +149,7 @@ fn agrees(mark: &str, faults: bool) -> Outcome {
 /// The control of every case in `differences.c`, which all share its start-up.
 #[test]
 fn a_request_that_meets_no_difference_is_clean() {
-    assert!(BUILDS.0.run(&[0, 0]).unwrap().is_clean());
+    assert!(BUILDS.0.run(&[0, 0]).unwrap().is_blank());
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn an_access_that_a_pages_protection_forbids_is_a_fault() {
 #[test]
 fn a_program_may_rely_on_the_top_bytes_of_a_pointer_being_zeros() {
     for way in ["", " in a library call", " in arithmetic", " overwritten", " in a wide copy"] {
-        assert!(agrees(&format!("/* top bits{way} */"), false).is_clean(), "{way}");
+        assert!(agrees(&format!("/* top bits{way} */"), false).is_blank(), "{way}");
     }
 }
 

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use common::{configure, folder};
+use common::{Blank, configure, folder};
 use cordon_fixtures::{SERVICES, fresh};
 use cordon_native::BugName;
 use cordon_sandbox::{BugId, Outcome, Program};
@@ -57,7 +57,7 @@ fn one_detection_of_each_sample_bug_blocks_its_variants_and_nothing_legitimate()
             arm(&program, &signatures);
             for seed in 1..100 {
                 assert!(blocks(&program, &signatures, &service.attack(bug, seed)), "{bug} {seed}");
-                assert!(program.screen(&service.legit(seed)).unwrap().is_clean());
+                assert!(program.screen(&service.legit(seed)).unwrap().is_blank());
             }
         }
     }
@@ -103,7 +103,7 @@ fn no_request_sees_what_an_earlier_one_did() {
     let (program, _cache) = load(service.path());
     for unusual in [b"f", b"b", b"d", b"s", b"e", b"a", b"!"] {
         for size in (1..8).cycle().take(80) {
-            assert!(program.screen(&vec![b'x'; size]).unwrap().is_clean());
+            assert!(program.screen(&vec![b'x'; size]).unwrap().is_blank());
         }
         for _ in 0..2 {
             let outcome = program.screen(unusual).unwrap();
@@ -123,7 +123,7 @@ fn a_request_that_changes_the_arguments_or_environment_gets_no_later_one_blocked
     let signatures = program.run(b"!").unwrap().bugs;
     arm(&program, &signatures);
     for _ in 0..32 {
-        assert!(program.screen(b"x").unwrap().is_clean());
+        assert!(program.screen(b"x").unwrap().is_blank());
     }
     assert!(blocks(&program, &signatures, b"!"));
 }
@@ -136,7 +136,7 @@ fn a_request_that_cannot_be_finished_is_unchecked_and_proves_nothing() {
     let bug = program.run(b"!").unwrap().bugs[0];
     assert!(!program.proves(b"x", bug).unwrap());
     for request in [b"l", b"p", b"m"] {
-        (0..50).for_each(|_| assert!(program.screen(b"x").unwrap().is_clean()));
+        (0..50).for_each(|_| assert!(program.screen(b"x").unwrap().is_blank()));
         let outcome = program.screen(request).unwrap();
         assert!(outcome.is_unfinished());
         assert_eq!(Outcome { end: outcome.end, ..Outcome::default() }, outcome);
@@ -224,7 +224,7 @@ fn recorded_flags_pools_and_cpp_work() {
         fs::write(service.path().join(name), text).unwrap();
     }
     let (program, _cache) = load(service.path());
-    assert!(program.screen(b"x").unwrap().is_clean());
+    assert!(program.screen(b"x").unwrap().is_blank());
     assert_eq!(functions(&program, b"xy"), ["LLVMFuzzerTestOneInput"]);
 }
 
@@ -322,7 +322,7 @@ fn a_read_outside_an_object_neither_hides_a_bug_nor_invents_one() {
         assert_eq!(blocks(&program, &[certain], b"h"), benign.is_empty());
         if !benign.is_empty() {
             for harmless in [b"x", b"m"] {
-                assert!(program.screen(harmless).unwrap().is_clean());
+                assert!(program.screen(harmless).unwrap().is_blank());
             }
             assert!([b"c", b"h"].iter().all(|it| program.screen(*it).unwrap().depends_on_guess));
         }
@@ -365,7 +365,7 @@ fn a_named_site_is_blocked_wherever_its_pointer_lands() {
             for at in [detected, -60_000, -100_000, -1 << 26] {
                 assert!(blocks(&program, &signatures, &request(at)), "{letter} {detected} {at}");
             }
-            assert!(program.screen(&request(99)).unwrap().is_clean());
+            assert!(program.screen(&request(99)).unwrap().is_blank());
         }
     }
 }
@@ -424,5 +424,5 @@ fn the_optimiser_hides_no_fault_and_keeps_frames_small() {
 #[test]
 fn a_request_is_checked_only_at_present_unless_start_up_reads_the_clock() {
     let service = harness("#include <time.h>", "if (time(0) < 1710000000) boom()", &[]);
-    assert!(load(service.path()).0.screen(b"x").unwrap().is_clean());
+    assert!(load(service.path()).0.screen(b"x").unwrap().is_blank());
 }

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::LazyLock;
 
-use common::{Loaded, Native, outcome};
+use common::{Blank, Loaded, Native, outcome};
 use cordon_sandbox::Fault;
 
 const SOURCE: &str = include_str!("cases/overflows.c");
@@ -22,7 +22,7 @@ fn request(letter: u8, number: i64) -> Vec<u8> {
 fn fault(letter: u8, clean: i64, faulty: i64) -> Fault {
     let requests = [clean, faulty].map(|number| request(letter, number));
     assert_eq!(NATIVE.faults(&requests), [false, true]);
-    assert!(outcome(&PROGRAM, &requests[0]).is_clean());
+    assert!(outcome(&PROGRAM, &requests[0]).is_blank());
     let [fault] = PROGRAM.explain(&requests[1]).unwrap().try_into().expect("one fault");
     fault
 }

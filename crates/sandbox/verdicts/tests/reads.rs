@@ -4,6 +4,8 @@ mod common;
 
 use std::sync::LazyLock;
 
+use common::Blank;
+
 const SOURCE: &str = include_str!("cases/reads.c");
 
 static PROGRAM: LazyLock<common::Loaded> = LazyLock::new(|| common::load_with(SOURCE, &[], ""));
@@ -36,7 +38,7 @@ fn no_read_is_reported_unless_the_service_asks_and_none_is_hidden() {
 
 #[test]
 fn a_tolerated_read_before_an_object_does_not_excuse_reading_past_its_end() {
-    assert!(TOLERANT.screen(&request(b'r', -1, 65)).unwrap().is_clean());
+    assert!(TOLERANT.screen(&request(b'r', -1, 65)).unwrap().is_blank());
     for size in [66, 60_000] {
         assert_eq!(TOLERANT.screen(&request(b'r', -1, size)).unwrap().reportable.len(), 1);
     }
@@ -44,7 +46,7 @@ fn a_tolerated_read_before_an_object_does_not_excuse_reading_past_its_end() {
 
 #[test]
 fn a_bug_behind_a_tolerated_read_is_not_taken_for_a_clean_request() {
-    assert!(TOLERANT.screen(&request(b'm', 0, 8)).unwrap().is_clean());
+    assert!(TOLERANT.screen(&request(b'm', 0, 8)).unwrap().is_blank());
     for (letter, above) in [(b'l', 0), (b'l', 1), (b'l', 254), (b'w', 0), (b'c', 0), (b's', 0)] {
         let outcome = TOLERANT.screen(&request(letter, above, 400)).unwrap();
         assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
@@ -84,7 +86,7 @@ fn a_bug_behind_the_bytes_of_a_freed_block_is_not_taken_for_a_clean_request() {
 #[test]
 fn a_read_whose_value_cannot_matter_leaves_a_request_checked() {
     for letter in *b"qZ" {
-        assert!(TOLERANT.screen(&request(letter, 0, 8)).unwrap().is_clean());
+        assert!(TOLERANT.screen(&request(letter, 0, 8)).unwrap().is_blank());
     }
     assert_eq!(PROGRAM.screen(&request(b'q', 0, 9)).unwrap().reportable.len(), 1);
 }
@@ -133,7 +135,7 @@ fn a_guessed_fault_is_not_reported_after_a_certain_one() {
 fn several_unknown_bytes_that_decide_nothing_hide_no_fault_and_leave_a_request_checked() {
     for letter in *b"LP" {
         let outcome = TOLERANT.screen(&request(letter, 3, 8)).unwrap();
-        assert!(outcome.is_clean(), "{}", letter as char);
+        assert!(outcome.is_blank(), "{}", letter as char);
         let outcome = PROGRAM.detect_request(&request(letter, 3, 9)).unwrap();
         assert_eq!(outcome.reportable.len(), 1, "{}", letter as char);
         assert!(common::covers(
@@ -190,7 +192,7 @@ fn a_reused_fork_tries_every_value_too() {
     let program = common::load_with(SOURCE, &[&request(b'e', 0, 0), &request(b'V', 0, 0)], "");
     for (letter, value) in [(b'e', 1), (b'e', 255), (b'V', 0x21), (b'V', 255)] {
         for _ in 0..8 {
-            assert!(program.screen(&request(letter, value, 8)).unwrap().is_clean());
+            assert!(program.screen(&request(letter, value, 8)).unwrap().is_blank());
         }
         assert!(program.screen(&request(letter, value, 400)).unwrap().depends_on_guess);
     }
@@ -199,7 +201,7 @@ fn a_reused_fork_tries_every_value_too() {
 #[test]
 fn a_system_call_hides_no_value_of_a_read() {
     assert!(is_doubted(b'K', 254));
-    assert!(TOLERANT.screen(&request(b'K', 256, 400)).unwrap().is_clean());
+    assert!(TOLERANT.screen(&request(b'K', 256, 400)).unwrap().is_blank());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 mod common;
 
-use common::{Native, outcome};
+use common::{Blank, Native, outcome};
 
 fn request(letter: u8, depth: i64, work: i64) -> Vec<u8> {
     [&[letter][..], &depth.to_le_bytes(), &work.to_le_bytes()].concat()
@@ -20,7 +20,7 @@ fn runaway_recursion_is_one_fault_and_recursion_that_fits_natively_is_clean() {
         let runaways = [(overflows, 0), (-1, 0), (-1, 500)].map(|it| request(letter, it.0, it.1));
         let deep = request(letter, fits, 100);
         assert_eq!(native.faults(&[deep.clone(), runaways[0].clone()]), [false, true]);
-        assert!(outcome(&program, &deep).is_clean());
+        assert!(outcome(&program, &deep).is_blank());
         let first = outcome(&program, &runaways[0]);
         assert!(first.bugs.len() == 1 && !first.is_unfinished(), "{}", letter as char);
         assert!(runaways.iter().all(|runaway| program.screen(runaway).unwrap().bugs == first.bugs));

@@ -5,7 +5,7 @@ mod common;
 
 use std::collections::BTreeSet;
 
-use common::{Loaded, Verdict, blocks, bugs, outcome};
+use common::{Blank, Loaded, Verdict, blocks, bugs, outcome};
 use cordon_sandbox::Error;
 
 const SOURCE: &str = include_str!("cases/bugs.c");
@@ -118,7 +118,7 @@ fn a_wrapper_s_fault_does_not_rename_its_caller_s() {
 fn a_tolerated_write_neither_makes_a_bug_nor_hides_one() {
     let (tolerated_write, exploit) = (record('T', ""), record('a', [0; 9]));
     let program = common::load(common::folder(SOURCE, &[&tolerated_write]).path());
-    assert!(outcome(&program, &tolerated_write).is_clean());
+    assert!(outcome(&program, &tolerated_write).is_blank());
     let request = [tolerated_write, record('Z', "").repeat(10), exploit.clone()].concat();
     assert_eq!(outcome(&program, &request), outcome(&program, &exploit));
 }
@@ -128,7 +128,7 @@ fn reading_back_a_tolerated_overflow_makes_no_bug() {
     let benign = [record('Q', "z".repeat(30)), record('S', "z".repeat(30))];
     let program = common::load(common::folder(SOURCE, &[&benign[0], &benign[1]]).path());
     for request in [record('Q', "y".repeat(30)), record('S', "y".repeat(20))] {
-        assert!(outcome(&program, &request).is_clean());
+        assert!(outcome(&program, &request).is_blank());
     }
 }
 
@@ -155,14 +155,14 @@ fn endless_recursion_is_one_bug_and_deep_recursion_is_none() {
     let program = program();
     let depths = [5000, 9000, 65_000].map(|depth| bugs(&program, &record('k', vec![1; depth])));
     assert!(depths[0].is_empty() && depths[1].len() == 1 && depths[1] == depths[2]);
-    assert!(outcome(&program, &record('g', [b'('; 65_000])).is_clean());
+    assert!(outcome(&program, &record('g', [b'('; 65_000])).is_blank());
 }
 
 #[test]
 fn a_tolerated_fault_is_clean_and_is_explained() {
     let program = program();
     program.check_tolerance().unwrap();
-    assert!(outcome(&program, &ONE_BYTE_TOO_MANY.repeat(10_000)).is_clean());
+    assert!(outcome(&program, &ONE_BYTE_TOO_MANY.repeat(10_000)).is_blank());
     let [fault] = &program.explain(ONE_BYTE_TOO_MANY).unwrap()[..] else { panic!("one fault") };
     let line = SOURCE.lines().position(|line| line.starts_with("static long touch")).unwrap() + 1;
     assert_eq!((fault.kind, fault.tolerated, fault.extent), ("heap-buffer-overflow", true, 1));
@@ -187,7 +187,7 @@ fn a_fault_that_the_benign_requests_miss_is_a_bug_until_it_is_enrolled() {
 fn what_the_sanitizer_lets_pass_is_not_reported() {
     let program = program();
     for letter in ['p', 'v'] {
-        assert!(outcome(&program, &record(letter, "")).is_clean());
+        assert!(outcome(&program, &record(letter, "")).is_blank());
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::outcome;
+use common::{Blank, outcome};
 use cordon_sandbox::build;
 
 const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
@@ -18,7 +18,7 @@ fn every_request_finds_the_state_of_start_up_whatever_came_before() {
         let first = outcome(&program, &request(letter));
         assert_eq!(first.bugs.is_empty(), letter.is_ascii_alphabetic(), "{}", letter as char);
         assert!(!first.is_unfinished());
-        assert!(outcome(&program, b"-").is_clean(), "after {}", letter as char);
+        assert!(outcome(&program, b"-").is_blank(), "after {}", letter as char);
         outcome(&program, &request(letter));
         assert_eq!(b"1234".map(|letter| outcome(&program, &request(letter))), faults);
     }

@@ -4,6 +4,8 @@ mod common;
 
 use std::sync::LazyLock;
 
+use common::Blank;
+
 const SOURCE: &str = include_str!("cases/unseen_reads.c");
 
 /// Tolerates the reads of one byte that may change.
@@ -21,7 +23,7 @@ fn assert_withheld(letter: u8) {
 }
 
 fn calls_the_exploit_clean(letter: u8) -> bool {
-    PROGRAM.screen(&[letter, 200]).unwrap().is_clean()
+    PROGRAM.screen(&[letter, 200]).unwrap().is_blank()
 }
 
 #[test]

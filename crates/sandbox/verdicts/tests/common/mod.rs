@@ -293,3 +293,14 @@ pub fn division(outcome: &Outcome) -> BugId {
         outcome.bugs.iter().chain(outcome.possible_bugs()).filter_map(|bug| BugName::from_id(*bug));
     names.find(|name| name.class == Class::Division).unwrap().id()
 }
+
+pub trait Blank {
+    /// Whether the replay finished and found nothing at all: no fault, guess, date or transcript.
+    fn is_blank(&self) -> bool;
+}
+
+impl Blank for Outcome {
+    fn is_blank(&self) -> bool {
+        self.is_clean() && *self == Outcome { end: self.end, ..Outcome::default() }
+    }
+}
