@@ -90,9 +90,26 @@ fn the_samples_of_every_released_version_open_whole() {
     run_isolated("crates/tools/cordon/tests/transcripts/samples.md");
 }
 
+/// Runs a document on the samples of the version in `$SAMPLE`, with a network and mounts of its own.
+fn run_on_samples(version: &str, document: &str) {
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--net", "--mount", "bash"]).env("SAMPLE", version);
+    run_in(shell, &format!("crates/tools/cordon/tests/transcripts/{document}"));
+}
+
 #[test]
 fn the_samples_of_native_builds_and_real_servers_open_whole() {
-    run_isolated("crates/tools/cordon/tests/transcripts/native_samples.md");
+    run_on_samples("0.2.0", "native_samples.md");
+}
+
+#[test]
+fn the_samples_of_the_third_release_open_whole() {
+    run_on_samples("0.3.0", "native_samples.md");
+}
+
+#[test]
+fn the_samples_of_a_restored_fleet_and_of_tls_open_whole() {
+    run_on_samples("0.3.0", "restored_samples.md");
 }
 
 #[test]
