@@ -159,8 +159,9 @@ impl Server {
         let Ok(transcript) = Transcript::decode(Bytes::copy_from_slice(evidence)) else {
             return Ok(false);
         };
-        let Judged { verdict, end } = self.replay(&transcript, evidence.len(), role)?;
         let budget = self.budget(evidence.len(), role);
+        let judged = self.sandbox.judge_claim(&transcript, budget, |it| it.name.id() == bug);
+        let Judged { verdict, end } = available(judged)?;
         self.weigh_claim(bug, &verdict, end, || {
             Ok(self.sandbox.judge_past_writes(&transcript, budget))
         })

@@ -42,6 +42,12 @@ pub(super) struct Inquiry<'a> {
 
 impl Inquiry<'_> {
     pub fn outcome(&self) -> io::Result<Outcome> {
+        self.outcome_unless(|_| false)
+    }
+
+    /// To show that a replay is finished can take three more. Those are left out if the faults that it found are
+    /// `enough` for the caller, and it then shows the absence of none.
+    pub fn outcome_unless(&self, enough: impl Fn(&Outcome) -> bool) -> io::Result<Outcome> {
         let mut outcome = self.play(self.snapshot, self.transcript, &[])?;
         let (found, lacks) = (self.names(&outcome), &outcome.heard.lacks);
         // A crash is what a correct program does for want of anything. Other faults need a file's contents.
@@ -65,8 +71,8 @@ impl Inquiry<'_> {
                 outcome.doubtful.push(crash);
             }
         }
-        outcome.needs_missing_file = outcome.stop.is_none()
-            && (self.ending == Ending::Abrupt || self.may_go_further(lacks, &found)?);
+        outcome.needs_missing_file =
+            outcome.stop.is_none() && (enough(&outcome) || self.may_go_further(lacks, &found)?);
         Ok(outcome)
     }
 

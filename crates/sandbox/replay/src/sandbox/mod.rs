@@ -228,7 +228,22 @@ impl Sandbox {
         self.judge_if_any(self.outcome(transcript, cpu))
     }
 
-    /// The same, with every faulting write going ahead. The later faults may be the doing of the earlier.
+    /// The same, but a replay that has a fault that `is_claimed` need not show that it is finished.
+    pub fn judge_claim(
+        &self,
+        transcript: &Transcript,
+        cpu: Duration,
+        is_claimed: impl Fn(&Fault) -> bool,
+    ) -> Judged {
+        let has_claimed = |outcome: &Outcome| match judge(self.bundle(), outcome).verdict {
+            Verdict::Faulted(faults) => faults.iter().any(|it| !it.far && is_claimed(it)),
+            Verdict::Clean | Verdict::Abstained(_) => false,
+        };
+        let ask = |it: &Inquiry| it.outcome_unless(has_claimed);
+        self.judge_if_any(self.inquire(transcript, Ending::Usual, cpu, ask))
+    }
+
+    /// Like [`Sandbox::judge`], with every faulting write going ahead. The later faults may be the doing of the earlier.
     pub fn judge_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Judged {
         self.judge_if_any(self.outcome_past_writes(transcript, cpu))
     }
@@ -237,14 +252,18 @@ impl Sandbox {
         outcome.map_or(Judged::abstained(Abstention::Unavailable), |it| judge(self.bundle(), &it))
     }
 
-    /// Also returns how far the replay got. It counts no event as played if the server took them all and fell idle.
+    /// A trial of the minimiser, which need not show that it is finished. Also returns how far the replay got. It counts
+    /// no event as played if the server took them all and fell idle.
     pub(crate) fn replay_with_progress(
         &self,
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
     ) -> (Verdict, Progress) {
-        let Some(outcome) = self.inquire(transcript, ending, cpu, |it| it.outcome()) else {
+        // A verdict has far accesses alone only if its replay is finished.
+        let is_enough = |it: &Outcome| !it.heard.faults.iter().any(|fault| fault.far);
+        let ask = |it: &Inquiry| it.outcome_unless(|it| ending == Ending::Abrupt || is_enough(it));
+        let Some(outcome) = self.inquire(transcript, ending, cpu, ask) else {
             return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
@@ -269,7 +288,7 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
-        ask: fn(&Inquiry) -> std::io::Result<Outcome>,
+        ask: impl Fn(&Inquiry) -> std::io::Result<Outcome>,
     ) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
             let play =
