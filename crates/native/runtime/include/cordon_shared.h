@@ -71,7 +71,8 @@ struct cordon_stop {
     uint8_t client[24];
 };
 
-enum cordon_report_state { CORDON_FREE = 0, CORDON_WRITING = 1, CORDON_READY = 2 };
+/* The sidecar marks a report as TAKEN once the agent has tried its last client's input. */
+enum cordon_report_state { CORDON_FREE = 0, CORDON_WRITING = 1, CORDON_READY = 2, CORDON_TAKEN = 3 };
 
 struct cordon_report {
     _Atomic uint32_t state;

@@ -112,10 +112,12 @@ void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome)
     if (count == 1 || (is_stopped && may_ring())) ring();
 }
 
+/* A report that has been taken does not count, since its search may be long and futile. */
 static bool is_being_reported(const struct cordon_fault *fault) {
     for (size_t i = 0; i < CORDON_REPORTS; i++) {
         const struct cordon_report *report = &cordon_mailbox->reports[i];
-        if (report->state != CORDON_FREE && same_name(&report->fault, fault)) return true;
+        const uint32_t state = report->state;
+        if (state != CORDON_FREE && state != CORDON_TAKEN && same_name(&report->fault, fault)) return true;
     }
     return false;
 }

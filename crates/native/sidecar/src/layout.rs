@@ -37,6 +37,7 @@ pub const RECORDED: u32 = 4;
 
 pub const FREE: u32 = 0;
 pub const READY: u32 = 2;
+pub const TAKEN: u32 = 3;
 
 #[repr(C)]
 pub struct SharedBytes<const N: usize>(pub [AtomicU8; N]);
@@ -107,7 +108,7 @@ pub struct Stop {
 
 #[repr(C)]
 pub struct Report {
-    /// It is [`FREE`], or [`READY`], or else the server is writing the report.
+    /// It is [`FREE`], [`READY`] or [`TAKEN`], or else the server is writing the report.
     pub state: AtomicU32,
     /// The index of the fault's tally.
     pub tally: AtomicU32,
@@ -204,6 +205,7 @@ mod tests {
             ("CORDON_RECORDED", RECORDED as usize),
             ("CORDON_FREE", FREE as usize),
             ("CORDON_READY", READY as usize),
+            ("CORDON_TAKEN", TAKEN as usize),
             ("CORDON_BLOCKED", Outcome::Blocked as usize),
             ("CORDON_REWOUND", Outcome::Rewound as usize),
             ("CORDON_RECOVERED", Outcome::Recovered as usize),

@@ -20,7 +20,7 @@ use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TALLIES, ToldFile};
+use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TAKEN, TALLIES, ToldFile};
 use crate::processes;
 
 pub struct Mailbox {
@@ -212,7 +212,10 @@ impl Mailbox {
 
     /// The slots in which the server has begun a report and not finished it.
     pub fn unfinished(&self) -> [bool; REPORTS] {
-        self.shared.reports.each_ref().map(|it| ![FREE, READY].contains(&it.state.load(SeqCst)))
+        self.shared
+            .reports
+            .each_ref()
+            .map(|it| ![FREE, READY, TAKEN].contains(&it.state.load(SeqCst)))
     }
 
     pub fn has_report(&self) -> bool {
@@ -223,7 +226,8 @@ impl Mailbox {
     pub fn reports_after(&self, last: usize) -> impl Iterator<Item = (usize, Fault)> {
         (1..=REPORTS).map(move |step| (last + step) % REPORTS).filter_map(|slot| {
             let report = Some(&self.shared.reports[slot]);
-            let report = report.filter(|report| report.state.load(SeqCst) == READY)?;
+            let report =
+                report.filter(|report| [READY, TAKEN].contains(&report.state.load(SeqCst)))?;
             let fault = Fault::decode(&report.fault.get());
             if fault.is_none() {
                 self.free(slot);
@@ -238,6 +242,11 @@ impl Mailbox {
         let mut transcript = vec![0; length.min(TRANSCRIPT_BYTES_MAX as u64) as usize];
         let read = self.file.read_exact_at(&mut transcript, transcript_offset(slot));
         read.map_or_else(|_| Bytes::new(), |()| transcript.into())
+    }
+
+    /// Lets the server report the same fault again, while this report keeps its slot.
+    pub fn mark_taken(&self, slot: usize) {
+        self.shared.reports[slot].state.store(TAKEN, SeqCst);
     }
 
     /// Ends the hold of the fault that is reported in `slot`, and has its next report wait for `pause`.

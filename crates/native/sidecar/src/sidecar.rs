@@ -41,7 +41,8 @@ const REFUSALS_OF_A_FULL_AGENT: u64 = 5;
 const TICK: Duration = Duration::from_secs(1);
 /// A server that rings all the time gets no more of the sidecar's time, or the agent's, than this allows.
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(1);
-/// A name whose report came to nothing waits this many times as long as that took, to leave time for others.
+/// A name whose report came to nothing waits this many times as long as that held up the others. The agent itself
+/// holds back long searches, which hold up no other report.
 const FUTILE_REPORT_BACKOFF: u32 = 3;
 /// A report that takes this long to write belongs to a worker that has died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
@@ -99,6 +100,8 @@ struct Sent {
     slot: usize,
     name: BugName,
     at: Instant,
+    /// How long the agent took to call for the next report, if it has.
+    turn: Option<Duration>,
 }
 
 impl Sidecar {
@@ -428,11 +431,16 @@ impl Shared {
                 );
             }
             ToSidecar::Searching => {
-                connection.searching.extend(connection.reporting.take());
+                if let Some(report) = connection.reporting.take() {
+                    self.mailbox.mark_taken(report.slot);
+                    connection.searching.push(Sent { turn: Some(report.at.elapsed()), ..report });
+                }
                 self.mailbox.ring();
             }
             ToSidecar::Searched { name, submitted } => {
-                let report = connection.searching.extract_if(.., |it| it.name == name).next();
+                // A second report of one name gets no long search, so it is answered first.
+                let nth = connection.searching.iter().rposition(|it| it.name == name);
+                let report = nth.map(|nth| connection.searching.remove(nth));
                 self.close(report.ok_or(io::ErrorKind::InvalidData)?, submitted);
             }
         }
@@ -441,7 +449,8 @@ impl Shared {
 
     fn close(&self, report: Sent, submitted: bool) {
         if !submitted {
-            self.mailbox.release(report.slot, report.at.elapsed() * FUTILE_REPORT_BACKOFF);
+            let turn = report.turn.unwrap_or_else(|| report.at.elapsed());
+            self.mailbox.release(report.slot, turn * FUTILE_REPORT_BACKOFF);
         }
         self.mailbox.free(report.slot);
         self.mailbox.ring();
@@ -535,7 +544,7 @@ impl Shared {
             && let Some((slot, fault)) = self.mailbox.reports_after(*last_slot).find(is_new)
         {
             (*last_slot, connection.reporting) =
-                (slot, Some(Sent { slot, name: fault.name, at: Instant::now() }));
+                (slot, Some(Sent { slot, name: fault.name, at: Instant::now(), turn: None }));
             messages.push(ToAgent::Report(fault));
         }
         let wanted =

@@ -37,6 +37,9 @@ pub const MINIMISE_FOR: Duration = Duration::from_secs(10);
 pub const FUTILE_REPLAY_COST: u32 = 2;
 pub const FUTILE_REPLAY_BURST: Duration = Duration::from_secs(30);
 
+/// After a long search that came to nothing, its server's name gets no other for this many times as long.
+pub const FUTILE_SEARCH_BACKOFF: u32 = 3;
+
 /// How often a host tries a report that it cannot replay, and the first and the longest pause between two tries.
 pub const SERVER_REPORT_ATTEMPTS: usize = 20;
 pub const SERVER_REPORT_RETRY: Duration = Duration::from_millis(500);

@@ -22,6 +22,7 @@ use crate::servers::limits::{
     CONFIRMATIONS_AWAITED_MAX, SEARCHES_QUEUED_MAX, SERVER_FRAME_BURST, SERVER_FRAME_COST,
     SERVER_FRAME_TIMEOUT, SERVERS_MAX, SERVERS_PER_USER_MAX, SMALL_SERVER_FRAME_BYTES_MAX,
 };
+use crate::servers::repeats::Repeats;
 use crate::servers::{Group, Server, reports};
 use crate::shared::Agent;
 
@@ -165,7 +166,7 @@ async fn read_from_sidecar(
     to_sidecar: mpsc::Sender<ToSidecar>,
 ) -> io::Result<()> {
     let (mut log, mut report) = (CountLog::default(), None::<Awaited>);
-    let mut alive_until = None;
+    let (mut alive_until, repeats) = (None, Arc::new(Repeats::default()));
     loop {
         let next = read_length(&mut reader, FRAME_BYTES_MAX);
         let length = noting_pause(agent, id, alive_until, next).await?;
@@ -191,6 +192,7 @@ async fn read_from_sidecar(
                 tokio::spawn(reports::take(
                     agent.clone(),
                     group.clone(),
+                    repeats.clone(),
                     (program, fault),
                     ask,
                     to_sidecar.clone(),

@@ -10,6 +10,7 @@ pub mod election;
 mod limits;
 mod link;
 mod queue;
+mod repeats;
 mod reports;
 pub mod stops;
 pub mod tables;

@@ -23,6 +23,7 @@ use crate::servers::limits::{
     MINIMISE_FOR, SERVER_FRAME_TIMEOUT, SERVER_REPLAY_BUDGET, SERVER_REPORT_ATTEMPTS,
     SERVER_REPORT_RETRY, SERVER_REPORT_RETRY_MAX,
 };
+use crate::servers::repeats::Repeats;
 use crate::servers::{Group, counts, tables};
 use crate::shared::Agent;
 use crate::shared::builds::Builds;
@@ -43,6 +44,7 @@ const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do n
 pub(super) async fn take(
     agent: Arc<Agent>,
     group: Arc<Group>,
+    repeats: Arc<Repeats>,
     report @ (_, fault): (Identity, Fault),
     mut ask: oneshot::Sender<oneshot::Sender<Bytes>>,
     to_sidecar: mpsc::Sender<ToSidecar>,
@@ -52,7 +54,10 @@ pub(super) async fn take(
         () = ask.closed() => return,
     };
     let answer = |submitted| _ = to_sidecar.try_send(ToSidecar::Answer { submitted });
-    if !is_reportable(&fault) || is_decided(&agent, &group, report) {
+    if !is_reportable(&fault)
+        || repeats.is_submitting(fault.name)
+        || is_decided(&agent, &group, report)
+    {
         return answer(true);
     }
     // Every name has a group of its own, so a transcript for each invented one would fill the memory.
@@ -72,13 +77,20 @@ pub(super) async fn take(
 
     let began = Instant::now();
     let found = replay(&agent, &group.service, report, &transcript, Clients::Last).await.ok();
+    let searched =
+        |submitted| _ = to_sidecar.try_send(ToSidecar::Searched { name: fault.name, submitted });
     let (input, room) = match &found {
         Some((detection, _)) => {
+            repeats.begin_submitting(fault.name);
             drop(transcript);
             (detection.input.clone(), &group.room_for_confirmations)
         }
         None => {
             group.reports.charge(&agent, began);
+            if !repeats.begin_search(fault.name, Instant::now()) {
+                to_sidecar.try_send(ToSidecar::Searching).ok();
+                return searched(false);
+            }
             (transcript, &group.room_for_searches)
         }
     };
@@ -91,7 +103,8 @@ pub(super) async fn take(
         None => false,
     };
     let submitted = is_accepted || search(&agent, &group, report, &input).await;
-    to_sidecar.try_send(ToSidecar::Searched { name: fault.name, submitted }).ok();
+    repeats.end(fault.name, submitted, began, Instant::now());
+    searched(submitted);
 }
 
 fn is_decided(agent: &Agent, group: &Group, (program, fault): (Identity, Fault)) -> bool {

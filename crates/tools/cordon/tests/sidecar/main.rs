@@ -446,6 +446,23 @@ fn a_report_does_not_wait_behind_a_long_search() {
     assert_eq!(rest.last(), Some(&ToAgent::Ended), "every report has been closed");
 }
 
+/// The first report's search may be long and futile, and the second attack may need none.
+#[test]
+fn a_fault_is_reported_again_while_its_first_report_is_searched() {
+    let (host, table) = (Host::new(), certified([]));
+    let (mut server, mut agent) = host.linked("--detect always", &table);
+    assert!(server.stops(write(1, 2)));
+    assert_eq!(agent.report().0, write(1, 2));
+    agent.send(&ToSidecar::Searching);
+    std::thread::scope(|scope| {
+        let second = scope.spawn(|| agent.report().0);
+        while !second.is_finished() {
+            assert!(server.stops(write(1, 2)));
+        }
+        assert_eq!(second.join().unwrap(), write(1, 2));
+    });
+}
+
 #[test]
 fn thirty_faults_that_come_before_any_answer_are_all_reported() {
     let (host, table) = (Host::new(), certified([]));
