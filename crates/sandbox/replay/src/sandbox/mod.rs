@@ -31,6 +31,7 @@ mod watch;
 mod wire;
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -211,6 +212,11 @@ impl Sandbox {
 
     pub fn follows_lifts(&self) -> bool {
         self.0.lifts.get().is_some()
+    }
+
+    /// How many replays the running server has been forked for. Unlike time, that is a cost which load does not change.
+    pub fn forks(&self) -> u64 {
+        self.0.state().snapshot.as_ref().map_or(0, |it| it.forks.load(Ordering::Relaxed))
     }
 
     /// How many times the names have changed.

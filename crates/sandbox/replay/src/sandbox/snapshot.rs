@@ -83,7 +83,7 @@ pub struct Snapshot {
     channel: Channel,
     /// The next replay may be forked in advance, so that its caller need not wait for that.
     spare: Mutex<Option<Fork>>,
-    forks: AtomicU64,
+    pub(super) forks: AtomicU64,
     /// The lowest niceness that any caller has had.
     niceness: AtomicI32,
     pub(super) reuse: Mutex<Reuse>,
