@@ -71,3 +71,15 @@ list of servers can prevent that, because a liar can always claim to run the ser
 
 A liar can also withdraw a beacon, which makes more hosts detect for a while. It cannot make a host send more than two rounds of beacons a second.
 A host that is sent a beacon straight from its source cannot tell that from one that was passed on, but an observer of the whole network could.
+
+## Hundreds of builds
+
+A host passes on at most 20 beacons a second, and each build needed one every 10 s. They went in order of name, so beyond 200 builds the last names never had a turn, and all their servers volunteered.
+The oldest news now goes first, and the period is 70 ms for each build that the host has heard of, if that is over 10 s. A beacon lasts 3.5 periods, as before.
+
+| Servers that detect, among 200 simulated hosts | 10 builds | 200 | 240 | 300 | 600 |
+|---|---|---|---|---|---|
+| Before | 6% | 6% | 19% | 35% | 67% |
+| After | 6% | 6% | 6% | 6% | 6% |
+
+The price is that with 600 builds a detector that dies is replaced after 147 s, and not 35. The other half of the fleet and the one host in 32 still detect meanwhile, and a server that stops withdraws its beacon at once. Sending more instead would have cost each idle host 24 datagrams a second.

@@ -23,9 +23,12 @@ use cordon_ledger::{BuildId, Digest, HostId, RateLimiter, Time};
 /// One host in this many detects, whatever it hears.
 const SHARE: u64 = 32;
 const TERM: Duration = Duration::from_secs(3600);
+/// A detector renews its beacon this often, or once for each [`RENEWAL_PER_POST`] if that is longer.
 const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// Every host passes on every post's beacon, and may send 20 a second. Renewals take 14 of those.
+const RENEWAL_PER_POST: Duration = Duration::from_millis(70);
 /// A host misses one round in 50 with four receivers, so three lost rounds almost always mean a dead detector.
-const LIFE: Duration = Duration::from_secs(35);
+const ROUNDS_PER_LIFE: f64 = 3.5;
 pub(crate) const RECEIVERS: usize = 4;
 /// When a beacon ends, each host waits for its ticket's share of this before it volunteers. The first
 /// volunteer's beacon then reaches most of the others in time.
@@ -35,6 +38,7 @@ const MESSAGE_COST: Duration = Duration::from_millis(500);
 const MESSAGE_BURST: Duration = Duration::from_secs(10);
 /// This many beacons fit one datagram.
 const BEACONS_PER_MESSAGE: usize = 10;
+/// A host remembers this many ends of beacons, or one for each post if that is more.
 const WITHDRAWALS_KEPT: usize = 64;
 /// No clock gives such a stamp, and one that followed it could soon grow no further.
 const FIRST_FORGED_STAMP: u64 = 1 << 63;
@@ -74,7 +78,7 @@ impl Heard {
     }
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum News {
     Withdrawal,
     Renewal,
@@ -104,8 +108,8 @@ pub(crate) struct Election {
     heard: BTreeMap<String, Heard>,
     /// The latest withdrawals, and beacons that have lapsed. A host that missed one would otherwise spread the old beacon again.
     withdrawals: VecDeque<Beacon>,
-    /// What has yet to be passed on, for each service.
-    news: BTreeMap<(String, News), Heard>,
+    /// What has yet to be passed on for each service, and since when.
+    news: BTreeMap<(String, News), (Time, Heard)>,
     ticked_at: Time,
     sending: RateLimiter,
     correcting: RateLimiter,
@@ -166,7 +170,9 @@ impl Election {
             Some(known) if known.ticket < ticket && known.until > now => {
                 return Some(known.beacon(now, service));
             }
-            _ => self.hear(service, Heard { ticket, stamp, until: now + life.min(LIFE) }),
+            _ => {
+                self.hear(now, service, Heard { ticket, stamp, until: now + life.min(self.life()) })
+            }
         }
         None
     }
@@ -191,8 +197,20 @@ impl Election {
         if self.news.is_empty() || !self.sending.admit(now, MESSAGE_COST) {
             return (has_changed, Vec::new());
         }
-        let news = std::iter::from_fn(|| self.news.pop_first()).take(BEACONS_PER_MESSAGE);
-        (has_changed, news.map(|((service, _), heard)| heard.beacon(now, &service)).collect())
+        // The oldest news goes first, so that no post waits for ever.
+        let mut oldest = Vec::from_iter(self.news.iter().map(|(key, it)| (it.0, key)));
+        oldest.sort();
+        let oldest = Vec::from_iter(oldest.iter().take(BEACONS_PER_MESSAGE).map(|it| it.1.clone()));
+        let take = |key| Some(self.news.remove(&key)?.1.beacon(now, &key.0));
+        (has_changed, oldest.into_iter().filter_map(take).collect())
+    }
+
+    fn renewal_period(&self) -> Duration {
+        RENEW_EVERY.max(RENEWAL_PER_POST * self.heard.len() as u32)
+    }
+
+    fn life(&self) -> Duration {
+        self.renewal_period().mul_f64(ROUNDS_PER_LIFE)
     }
 
     fn review(&mut self, now: Time, date: Time, service: &str) {
@@ -233,8 +251,8 @@ impl Election {
         let waits_for_successor = rival.is_some_and(|rival| rival.until <= now) && !volunteers;
         let is_due = rival.is_some() || own.renew_at <= now;
         if own.is_chosen && is_lowest && is_due && !waits_for_successor {
-            own.renew_at = now + RENEW_EVERY;
-            self.hear(service, Heard { ticket, stamp, until: now + LIFE });
+            own.renew_at = now + self.renewal_period();
+            self.hear(now, service, Heard { ticket, stamp, until: now + self.life() });
         }
         self.candidacies.insert(service.to_owned(), Candidacy { ticket: Some(ticket), ..own });
     }
@@ -248,9 +266,14 @@ impl Election {
         draw((date.as_secs() + draw(u64::MAX) % TERM.as_secs()) / TERM.as_secs())
     }
 
-    fn hear(&mut self, service: &str, heard: Heard) {
+    fn hear(&mut self, now: Time, service: &str, heard: Heard) {
         self.heard.insert(service.to_owned(), heard);
-        self.news.insert((service.to_owned(), News::Renewal), heard);
+        self.note_news(now, (service.to_owned(), News::Renewal), heard);
+    }
+
+    /// Newer news of a post keeps the older's place in the queue.
+    fn note_news(&mut self, now: Time, key: (String, News), heard: Heard) {
+        self.news.entry(key).or_insert((now, heard)).1 = heard;
     }
 
     fn withdraw(&mut self, now: Time, withdrawal: Beacon) {
@@ -261,13 +284,13 @@ impl Election {
         {
             *known = Heard { until: known.until.min(now), ..ended };
         }
-        self.news.insert((withdrawal.service.clone(), News::Withdrawal), ended);
+        self.note_news(now, (withdrawal.service.clone(), News::Withdrawal), ended);
         self.remember_end(withdrawal);
     }
 
     fn remember_end(&mut self, ended: Beacon) {
         self.withdrawals.retain(|known| *known != ended);
-        self.withdrawals.truncate(WITHDRAWALS_KEPT - 1);
+        self.withdrawals.truncate(WITHDRAWALS_KEPT.max(self.heard.len()) - 1);
         self.withdrawals.push_front(ended);
     }
 }

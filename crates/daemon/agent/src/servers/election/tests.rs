@@ -6,6 +6,8 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 const STEP: Duration = Duration::from_millis(50);
+/// The life of a beacon in a fleet with few builds.
+const LIFE: Duration = Duration::from_secs(35);
 
 struct Fleet {
     /// A dead host is `None`.
@@ -270,4 +272,27 @@ mod known_bugs {
             "liars-5: a liar makes every server of its election a detector"
         );
     }
+}
+
+#[test]
+fn among_six_hundred_builds_each_still_has_few_detectors() {
+    let mut fleet = Fleet::new(20, 0, 1);
+    let posts =
+        |host: usize| (0..600).filter(move |it| it % 2 == host % 2).map(|it| format!("s{it:03}"));
+    for (at, host) in fleet.hosts.iter_mut().flatten().enumerate() {
+        host.stand(posts(at).collect());
+    }
+    for step in 1..=480 {
+        fleet.now = step * MESSAGE_COST - STEP;
+        fleet.run_until(step * MESSAGE_COST);
+    }
+    let mut detectors = BTreeMap::<_, usize>::new();
+    for host in fleet.hosts.iter().flatten() {
+        for post in host.wanted.iter().filter(|it| host.is_chosen(it)) {
+            *detectors.entry(post).or_default() += 1;
+        }
+    }
+    assert_eq!(detectors.len(), 600);
+    let of_last_fifth: usize = detectors.values().skip(480).sum();
+    assert!(of_last_fifth < 2 * 120, "{of_last_fifth} of 1,200 servers detect");
 }
