@@ -984,3 +984,9 @@ No second reader has checked these.
 | `no_more_threads.py`, `twin_of_a_renamed_bug.py`, `import_pins_a_new_signature.py`, `hearsay.rs` | As strict |
 | `descriptors_in_flight.py`, `sockets_and_files_that_differ.py`, `exploit_behind_other_file_calls.py`, `bug_behind_an_expired_certificate.py`, `short_token_that_speeds_the_fault.py`, `array_of_a_waiting_coroutine.py`, `override_on_a_full_disk.py` | As strict or stricter |
 | The expected failures in `pool_of_random_bytes.py`, `value_of_a_checked_form.py` and `discarded_input.py`, and those of undo-281 and user-281, were turned or narrowed | Not read by another |
+
+## Changes with the budget for sandboxes
+
+| Change | Verdict |
+|---|---|
+| `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | Awaits a second reader |

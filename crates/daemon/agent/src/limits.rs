@@ -396,6 +396,38 @@ pub const LATEST_PAUSE_MIN: Duration = Duration::from_millis(10);
 pub const LATEST_PAUSE_FACTOR: u32 = 20;
 pub const LATEST_PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// Counts of events are copied to such a file this long after they rise, when most outbreaks are over.
+pub const LATEST_TALLIES_DELAY: Duration = Duration::from_millis(300);
+
+// Keeping sandboxes warm.
+
+/// The memory and the process ids for an ordinary host's warm sandboxes, unless `agent.toml` sets others. Five
+/// servers with 64 MB of heap fit, or a hundred harnesses.
+pub const WARM_BYTES: u64 = 384 << 20;
+pub const WARM_THREADS: u64 = 256;
+
+/// The same for a member, which replays every exploit. systemd gives a unit 4,915 process ids on a small machine.
+pub const MEMBER_WARM_BYTES: u64 = 7 << 30;
+pub const MEMBER_WARM_THREADS: u64 = 2048;
+
+/// A loaded build takes this many descriptors. Its namespaces and its running program take this many more.
+pub const DESCRIPTORS_PER_BUILD: u64 = 3;
+pub const DESCRIPTORS_PER_NAMESPACES: u64 = 5;
+pub const DESCRIPTORS_PER_PROGRAM: u64 = 4;
+
+/// What a sandbox's namespaces are taken to cost in the kernel's memory.
+pub const NAMESPACES_BYTES: u64 = 512 << 10;
+
+/// A program that takes more processor time than this to start would make its witnesses late, so it gets room first.
+pub const SLOW_START_UP: Duration = Duration::from_millis(200);
+
+/// A machine with this many cores starts two sandboxes at a time in the background, and a smaller one starts one.
+pub const CORES_FOR_TWO_WARMERS: usize = 16;
+
+/// Each unpacked build is hashed this often, to find a disk's damage. Builds take turns, with this pause between two.
+pub const SCRUB_EVERY: Duration = Duration::from_secs(3600);
+pub const SCRUB_PAUSE: Duration = Duration::from_secs(60);
+
 // Monitoring.
 
 /// While nothing reads standard error, this many bytes of log lines may wait. Further lines are

@@ -15,6 +15,8 @@ use crate::limits::{NICENESS_PER_URGENCY, REAL_TIME_HOSTS_MIN};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
+    /// Nobody is waiting for this work, so it gets a tenth of a core that a server wants.
+    Background = -3,
     /// The priority with which the agent was started.
     Check = -1,
     Usual,

@@ -34,6 +34,7 @@ use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
+use crate::guard::warming::Warming;
 use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
 use crate::locks::lock_mutex;
@@ -198,6 +199,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         guard,
         workers: Workers::new("worker", crate::limits::WORKERS_MAX),
         programs,
+        warming: Warming::new(config),
         sandboxes: Mutex::default(),
         failed_replays: Mutex::default(),
         servers,

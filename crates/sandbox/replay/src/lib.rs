@@ -27,7 +27,7 @@ pub use harness::{FIXED_DATE, Harness};
 pub use minimise::{Clients, last_client, minimise};
 pub use record::{Recorded, record};
 pub use sandbox::{
-    Called, End, Finished, Judged, Mode, Request, Sandbox, Unknown, check_machine, may_damage,
-    set_real_time,
+    Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, Sandbox, Unknown,
+    check_machine, may_damage, set_real_time,
 };
 pub use site_table::SiteTable;

@@ -20,6 +20,9 @@ use crate::history::HostId;
 use crate::inputs::Built;
 use crate::scenario::Scenario;
 
+/// Warm sandboxes get a quarter of the process ids that Linux has by default.
+const SANDBOX_THREADS_PER_MACHINE: u64 = 8192;
+
 const REPLACE_AFTER: Duration = Duration::from_secs(30);
 
 /// Returns the fleet's id and its first committee.
@@ -47,6 +50,8 @@ pub fn found(
         roster: shared.join("roster"),
         modules: vec![shared.join("modules")],
         code_cache: Some(shared.join("code")),
+        // The machine's hosts share its process ids.
+        sandbox_threads: Some((SANDBOX_THREADS_PER_MACHINE / layout.local().len() as u64).min(256)),
         ..Config::default()
     };
     fs::write(&common.roster, roster.to_bytes())?;

@@ -1,6 +1,6 @@
 //! Tells the host the state of its disk and its sandboxes, from which [`Host::unfit_for`] judges what it can do.
 //!
-//! A sandbox is tried only if it should be running and is not, or if a replay on it has failed. That is done in the
+//! A sandbox is tried only if a replay on it has failed, or its start in the background. That is done in the
 //! background, one trial at a time, with a pause that grows while trials fail.
 
 use std::collections::BTreeSet;
@@ -9,6 +9,7 @@ use cordon_host::{Host, Input, Protocol, Sandboxes};
 use cordon_ledger::{Digest, Time};
 
 use crate::engine::Engine;
+use crate::guard::warming::Duties;
 use crate::limits::{SANDBOX_TRIAL_PAUSE, SANDBOX_TRIAL_PAUSE_MAX};
 use crate::locks::lock_mutex;
 use crate::shared::{Agent, EngineEvent};
@@ -21,6 +22,8 @@ pub(crate) struct Fitness {
     /// When to look for sandboxes to try. It is [`Time::MAX`] during a trial.
     trial_at: Time,
     pause: Time,
+    /// When to look again for sandboxes to start or stop.
+    tend_at: Time,
 }
 
 impl Engine {
@@ -48,15 +51,19 @@ impl Engine {
         }
     }
 
+    pub(super) fn follow_duties(&mut self, is_member: bool, has_been_ready: bool) {
+        let duties = Duties { is_member, detected: self.agent.servers.detected(), has_been_ready };
+        if self.agent.warming.set_duties(duties) || self.state.fitness.tend_at <= self.now() {
+            self.state.fitness.tend_at = self.now() + SANDBOX_TRIAL_PAUSE;
+            self.agent.tend_sandboxes();
+        }
+    }
+
     fn try_sandboxes(&mut self, host: &Host) {
         let (agent, known) = (self.agent.clone(), self.state.fitness.told.1.clone());
         let failed = std::mem::take(&mut *lock_mutex(&agent.failed_replays));
-        let (is_member, detected) =
-            (host.chain().committee().has(host.id()), agent.servers.detected());
         let is_doubtful = |module: &&cordon_ledger::Module| {
-            let is_cold = || agent.programs.get(module.digest)?.native().map(|it| !it.is_warm());
             [&failed, &known.broken].iter().any(|it| it.contains(&module.digest))
-                || ((is_member || detected.contains(&module.name)) && is_cold() == Some(true))
         };
         let live = host.chain().services().live().map(|it| &it.1.module);
         let doubtful = BTreeSet::from_iter(live.filter(is_doubtful).map(|it| it.digest));

@@ -44,6 +44,12 @@ pub struct Config {
     pub code_cache: Option<PathBuf>,
     /// How many requests the guard may run at once. The default is half of the cores, up to four.
     pub api_threads: Option<usize>,
+    /// The memory for sandboxes that stay warm. The default is 384, or an eighth of the machine's if that is less.
+    pub sandbox_memory_mb: Option<u64>,
+    /// The same while the host is a member. The default is 7,168, or a quarter of the machine's if that is less.
+    pub member_sandbox_memory_mb: Option<u64>,
+    /// How many process ids those sandboxes may take. The default is 256, and a member has at least 2,048.
+    pub sandbox_threads: Option<u64>,
     /// Whether the guard only counts the requests that it would block, and allows them.
     #[serde(default)]
     pub observe_only: bool,

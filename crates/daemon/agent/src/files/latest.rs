@@ -6,13 +6,14 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 
 use crate::files::replace::create;
 use crate::guard::lanes::Lane;
 use crate::limits::{LATEST_PAUSE_FACTOR, LATEST_PAUSE_MAX, LATEST_PAUSE_MIN};
+use crate::niceness::Urgency;
 
 pub(crate) fn path(file: &Path) -> PathBuf {
     file.with_extension("latest")
@@ -24,14 +25,18 @@ pub(crate) fn write(file: &Path, bytes: &[u8]) -> io::Result<()> {
     copy.set_len(bytes.len() as u64)
 }
 
-/// Runs `write` after each change, until the process ends. A failing disk has its own alert.
+/// Runs `write` this `delay` after each change, until the process ends. A failing disk has its own alert.
 pub(crate) async fn keep_writing(
     changed: &Notify,
+    delay: Duration,
     write: impl Fn() -> io::Result<()> + Clone + Send + 'static,
 ) {
-    let lane = Lane::new(1);
+    let lane = Lane::at(Urgency::Check, 1);
     loop {
         changed.notified().await;
+        tokio::time::sleep(delay).await;
+        // This write covers the changes that came meanwhile.
+        std::pin::pin!(changed.notified()).enable();
         let began = Instant::now();
         lane.turn().await.run(write.clone()).await;
         tokio::time::sleep(

@@ -1,7 +1,7 @@
 //! The modules on this host's disk, and the programs that have been loaded from them.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
@@ -36,16 +36,7 @@ pub(crate) struct Programs {
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
     /// The hashes of the chunks of each module that a peer has asked about.
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
-    warmth: Mutex<Warmth>,
     lifts: Option<Lifts>,
-}
-
-/// What decides which sandboxes keep running between replays.
-#[derive(Default, PartialEq)]
-struct Warmth {
-    is_member: bool,
-    detected: BTreeSet<String>,
-    has_been_ready: bool,
 }
 
 impl Programs {
@@ -60,7 +51,6 @@ impl Programs {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            warmth: Mutex::default(),
             lifts: Some(lifts),
         };
         let has_signatures = |id| chain.services().sharing(id).any(|it| !it.1.ordered.is_empty());
@@ -82,28 +72,9 @@ impl Programs {
         builds.any(|it| it.is_retired())
     }
 
-    /// A member replays every exploit, and a host is the first to replay those of its `detected` services, so
-    /// these sandboxes are kept warm. Others start on demand, and are prepared for that once the host has caught up.
-    pub fn keep_warm(&self, is_member: bool, detected: BTreeSet<String>, is_ready: bool) {
-        let mut warmth = lock_mutex(&self.warmth);
-        let now = Warmth { is_member, detected, has_been_ready: warmth.has_been_ready || is_ready };
-        if std::mem::replace(&mut *warmth, now) != *warmth {
-            self.apply_warmth(&warmth);
-        }
-    }
-
-    fn apply_warmth(&self, warmth: &Warmth) {
-        let loaded = read_lock(&self.loaded);
-        for sandbox in loaded.values().filter_map(|(program, _)| program.native()) {
-            if warmth.has_been_ready {
-                sandbox.prepare();
-            }
-            // The first call tries a start of the server, which can take longer than the agent's own.
-            let is_warm = warmth.is_member || warmth.detected.contains(sandbox.bundle().name());
-            if is_warm || warmth.has_been_ready {
-                sandbox.keep_warm(is_warm);
-            }
-        }
+    /// The loaded programs, in the order of their digests.
+    pub fn all(&self) -> Vec<(Digest, Arc<Program>)> {
+        read_lock(&self.loaded).iter().map(|(digest, it)| (*digest, it.0.clone())).collect()
     }
 
     /// Loads a module from `fetched`, or else from the disk, and returns whether it was found. It
@@ -239,8 +210,6 @@ impl Programs {
         let mut loaded = write_lock(&self.loaded);
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
         loaded.insert(module.digest, (kept, file));
-        drop(loaded);
-        self.apply_warmth(&lock_mutex(&self.warmth));
         Ok(())
     }
 
@@ -328,7 +297,6 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            warmth: Mutex::default(),
             lifts: None,
         }
     }
@@ -351,6 +319,26 @@ mod tests {
         }
         let built = cordon_sandbox::build(home.path()).unwrap();
         (home, crate::files::setup::module_of(&built).unwrap())
+    }
+
+    #[test]
+    fn a_members_sandboxes_are_started_a_few_at_a_time_until_all_are_warm() {
+        use crate::guard::warming::{Duties, Warming};
+        let (cache, builds) = (tempfile::tempdir().unwrap(), [16, 17, 18].map(toy));
+        let mut programs = programs_in(cache.path(), cache.path());
+        programs.folders = builds.iter().map(|(home, _)| home.path().join("build")).collect();
+        builds.iter().for_each(|it| assert!(programs.load(&it.1, None, false).unwrap()));
+        let (warming, all) = (Warming::new(&Config::default()), programs.all());
+        assert!(warming.next_chore(&all).is_none(), "an ordinary host catches up first");
+        warming.set_duties(Duties { is_member: true, ..Duties::default() });
+        for _ in 0..3 {
+            let chores = Vec::from_iter(std::iter::from_fn(|| warming.next_chore(&all)));
+            assert!(chores.len() <= 2);
+            chores.into_iter().for_each(|it| warming.run(it).unwrap());
+        }
+        let is_warm =
+            |it: &Program| it.native().unwrap().kept().level == Some(cordon_replay::Keep::Fork);
+        assert!(all.iter().all(|it| is_warm(&it.1)) && warming.next_chore(&all).is_none());
     }
 
     #[test]
@@ -389,7 +377,6 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            warmth: Mutex::default(),
             lifts: None,
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
@@ -422,7 +409,6 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            warmth: Mutex::default(),
             lifts: None,
         };
         let [retired, live] = builds.each_ref().map(|(_, module)| {

@@ -36,6 +36,7 @@ use crate::guard::body_memory::BodyMemory;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
+use crate::guard::warming::Warming;
 use crate::limits::{DETECTION_TIMEOUT, POSTED_DETECTION_BYTES_MAX};
 use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
@@ -91,6 +92,7 @@ pub(crate) struct Agent {
     pub stalled_clients: Semaphore,
     pub detections: DetectionQueue,
     pub programs: Programs,
+    pub warming: Warming,
     /// What the latest trials of the sandboxes have shown.
     pub sandboxes: Mutex<Sandboxes>,
     /// The modules on which a replay has failed since, perhaps because of its input.
@@ -155,6 +157,25 @@ impl Agent {
     /// Whether the sandbox of `module` starts on this host, as far as is known.
     pub fn can_start(&self, module: Digest) -> bool {
         lock_mutex(&self.sandboxes).can_start(module)
+    }
+
+    /// Has a worker bring the sandboxes to the state that their budget asks for, unless they are in it.
+    pub fn tend_sandboxes(self: &Arc<Self>) {
+        let next = |agent: &Self| {
+            let is_supported = !lock_mutex(&agent.sandboxes).is_unsupported;
+            is_supported.then(|| agent.warming.next_chore(&agent.programs.all()))?
+        };
+        let (Some(first), agent) = (next(self), self.clone()) else { return };
+        self.workers.spawn(move || {
+            let mut chore = Some(first);
+            while let Some(now) = chore {
+                let module = now.module;
+                if agent.warming.run(now).is_err() {
+                    lock_mutex(&agent.failed_replays).insert(module);
+                }
+                chore = next(&agent);
+            }
+        });
     }
 
     /// The active build of `service`, if this host has it.

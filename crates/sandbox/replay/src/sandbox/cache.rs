@@ -3,6 +3,9 @@
 //! A lock on the folder keeps everyone out while one agent unpacks. Each running sandbox holds a shared lock on its
 //! copy, and only a copy that nobody has locked is ever deleted. A copy's name includes the id of this
 //! boot, because its files are not synced, and may be damaged after a loss of power.
+//!
+//! Hashing a copy takes longer than starting most programs. So a start only checks that no file has changed since the
+//! copy was last hashed. That cannot show a disk's own damage, for which [`scrub`] hashes the copy in the background.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
@@ -13,6 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
 
+use super::Cost;
 use crate::Error;
 use crate::bundle::{Bundle, LOADER, Launch};
 
@@ -25,8 +29,12 @@ const USE_NOTED_EVERY: Duration = Duration::from_secs(600);
 const MODIFIED: Duration = Duration::from_secs(1_750_000_000);
 /// This file in a copy has the hash of all the others, as they were written.
 const HASH: &str = "hash";
-/// A copy has this file once its program is known to start quickly.
-const QUICK: &str = "quick";
+/// This file has the hash of the others' stamps, from before they were last hashed. Its date is that of the check.
+const CHECKED: &str = "checked";
+/// A start hashes a copy itself if nothing has done so for this long.
+const CHECK_LASTS: Duration = Duration::from_secs(24 * 3600);
+/// This file has the [`Cost`] of the program's last start.
+const COST: &str = "cost";
 const URANDOM: &str = "/dev/urandom";
 const URANDOM_BYTES: u64 = 1 << 20;
 
@@ -67,8 +75,13 @@ fn stamp_folders(copy: &Path, launch: &Launch) -> Vec<(PathBuf, Option<Stamp>)> 
 pub enum Check {
     /// Sizes and dates, for a caller that runs nothing. An agent does this as it catches up.
     Listing,
-    /// Every byte too, before the files are run.
-    Contents,
+    /// Every byte too, unless they were checked within this time, and no file has changed since.
+    Contents(Duration),
+}
+
+impl Check {
+    /// The check before the files are run.
+    pub const TO_RUN: Self = Self::Contents(CHECK_LASTS);
 }
 
 /// If the cache's disk is full or read-only, the copy is a temporary one, so that the host still replays.
@@ -96,12 +109,21 @@ pub fn discard(bundle: &Bundle, cache: &Path) -> io::Result<()> {
     remove_if_unused(&copy).and(guard.unlock())
 }
 
-pub fn note_quick_start(bundle: &Bundle, cache: &Path) -> io::Result<()> {
-    fs::write(locate(&bundle.manifest.launch, cache)?.0.join(QUICK), "")
+/// Hashes the bundle's copy unless that was done `within` this time, and mends it. Returns whether it was whole.
+pub fn scrub(bundle: &Bundle, cache: &Path, within: Duration) -> Result<bool, Error> {
+    let (launch, check) = (&bundle.manifest.launch, Check::Contents(within));
+    let was_whole = is_whole(&locate(launch, cache)?.0, launch, check);
+    if was_whole { Ok(true) } else { unpack(bundle, cache, check).map(|_| false) }
 }
 
-pub fn starts_quickly(bundle: &Bundle, cache: &Path) -> bool {
-    locate(&bundle.manifest.launch, cache).is_ok_and(|(copy, _)| copy.join(QUICK).exists())
+pub fn note_cost(bundle: &Bundle, cache: &Path, cost: Cost) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(&cost).map_err(io::Error::other)?;
+    fs::write(locate(&bundle.manifest.launch, cache)?.0.join(COST), bytes)
+}
+
+pub fn noted_cost(bundle: &Bundle, cache: &Path) -> Option<Cost> {
+    let (copy, _) = locate(&bundle.manifest.launch, cache).ok()?;
+    postcard::from_bytes(&fs::read(copy.join(COST)).ok()?).ok()
 }
 
 /// Returns the folder of a bundle's copy, and the ending that all of this boot's copies have.
@@ -184,18 +206,50 @@ fn is_whole(copy: &Path, launch: &Launch, check: Check) -> bool {
                     && (!it.is_file() || it.modified().is_ok_and(|at| at == modified))
             })
         })
-        && fs::read(copy.join(HASH)).is_ok_and(|noted| {
-            check == Check::Listing || hash_files(&root, launch).is_ok_and(|it| it == *noted)
+        && fs::read(copy.join(HASH)).is_ok_and(|hash| match check {
+            Check::Listing => true,
+            Check::Contents(within) => has_hash(copy, launch, &hash, within).unwrap_or(false),
         })
 }
 
-fn hash_files(root: &Path, launch: &Launch) -> io::Result<blake3::Hash> {
-    let mut hasher = blake3::Hasher::new();
-    let files = launch.entries.iter().filter(|it| it.size.is_some());
-    for path in files.map(|it| it.path.as_str()).chain([URANDOM]) {
-        hasher.update_reader(File::open(inside(root, path))?)?;
+fn has_hash(copy: &Path, launch: &Launch, hash: &[u8], within: Duration) -> io::Result<bool> {
+    let note = copy.join(CHECKED);
+    let age =
+        fs::metadata(&note).and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+    let stamps = hash_stamps(copy, launch)?;
+    let is_known =
+        age.is_some_and(|it| it < within) && fs::read(note).is_ok_and(|it| stamps == *it);
+    Ok(is_known || hash_and_note(copy, launch, Some(hash))? == *hash)
+}
+
+/// Hashes a copy's files, and notes that they are whole unless another hash was `expected`.
+fn hash_and_note(
+    copy: &Path,
+    launch: &Launch,
+    expected: Option<&[u8]>,
+) -> io::Result<blake3::Hash> {
+    // The stamps come before the hashing, so that they miss no write during it.
+    let (stamps, mut hasher) = (hash_stamps(copy, launch)?, blake3::Hasher::new());
+    for path in files(copy, launch) {
+        hasher.update_reader(File::open(path)?)?;
     }
-    Ok(hasher.finalize())
+    let (hash, note) = (hasher.finalize(), copy.join(CHECKED));
+    // Without the note, the next start hashes the copy again.
+    _ = match expected.is_none_or(|it| hash == *it) {
+        true => fs::write(note, stamps.as_bytes()),
+        false => fs::remove_file(note),
+    };
+    Ok(hash)
+}
+
+fn hash_stamps(copy: &Path, launch: &Launch) -> io::Result<blake3::Hash> {
+    let stamps = Vec::from_iter(files(copy, launch).map(|it| stamp(&it)));
+    Ok(blake3::hash(&postcard::to_stdvec(&stamps).map_err(io::Error::other)?))
+}
+
+fn files(copy: &Path, launch: &Launch) -> impl Iterator<Item = PathBuf> {
+    let (root, files) = (copy.join("root"), launch.entries.iter().filter(|it| it.size.is_some()));
+    files.map(|it| it.path.as_str()).chain([URANDOM]).map(move |path| inside(&root, path))
 }
 
 fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
@@ -247,5 +301,5 @@ fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
             fs::set_permissions(path, Permissions::from_mode(mode | 0o700))?;
         }
     }
-    fs::write(copy.join(HASH), hash_files(&root, launch)?.as_bytes())
+    fs::write(copy.join(HASH), hash_and_note(copy, launch, None)?.as_bytes())
 }

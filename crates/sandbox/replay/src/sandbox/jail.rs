@@ -1,7 +1,7 @@
 //! The namespaces of a sandbox, where the machine allows them.
 //!
 //! The kernel makes and destroys namespaces under locks that the whole machine queues for. So each sandbox makes its
-//! own once, and keeps them while it is stopped.
+//! own once, and keeps them while it is stopped, unless its owner has no room for that.
 
 use std::ffi::{CStr, CString, OsStr};
 use std::fs::{self, File};
@@ -42,6 +42,11 @@ impl Jail {
             Some(namespaces) => Ok(namespaces.clone()),
             None => Ok(kept.insert(Arc::new(Namespaces::new(root)?)).clone()),
         }
+    }
+
+    /// Gives the namespaces up. A snapshot that runs in them has its own reference.
+    pub(super) fn release(&self) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take();
     }
 }
 

@@ -15,6 +15,7 @@ mod imagining;
 mod jail;
 mod judge;
 mod lacks;
+mod lifetime;
 mod lifts;
 mod peers;
 mod player;
@@ -46,6 +47,7 @@ pub(crate) use judge::is_known;
 use judge::judge;
 pub use judge::{End, Finished, Judged};
 pub(crate) use lacks::{BACK_END, Lack, at_least};
+pub use lifetime::{Cost, Keep, Kept};
 pub use lifts::may_damage;
 use lifts::{Lifts, play_past};
 pub(crate) use player::{Ending, Progress, is_answer};
@@ -57,14 +59,6 @@ pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
 pub use wire::Unknown;
 
-/// A sandbox that is not kept warm stops after this long without a replay.
-const IDLE_MAX: Duration = Duration::from_secs(10);
-/// One outbreak is often followed by more, so a harness with one thread and this little memory waits longer. Most of
-/// the smallest one's 3 MB are files.
-const SMALL_BYTES_MAX: u64 = 8 << 20;
-const SMALL_IDLE_MAX: Duration = Duration::from_secs(300);
-/// A program that takes more processor time than this to start is never stopped, or each witness would be late.
-const COLD_START_MAX: Duration = Duration::from_millis(200);
 /// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
 pub(crate) const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
 
@@ -82,22 +76,22 @@ struct Shared {
     trials: Trials,
     state: Mutex<State>,
     changed: Condvar,
-    /// Held while a snapshot starts, so that `state` is never held for long.
-    starting: Mutex<()>,
 }
 
 struct State {
     snapshot: Option<Arc<Snapshot>>,
     names: Vec<BugName>,
     arming: u64,
-    /// It is `None` until [`Sandbox::keep_warm`] has been called.
-    warm: Option<bool>,
-    is_prepared: bool,
+    /// It is `None` until [`Sandbox::keep`] has been called.
+    keep: Option<Keep>,
+    cost: Option<Cost>,
+    /// The thread that is starting a snapshot. It does so without this lock.
+    starter: Option<rustix::process::Pid>,
     /// Whether a thread is waiting to stop the snapshot.
     is_timed: bool,
     dropped: bool,
     discards_files: bool,
-    last_used: Instant,
+    last_used: Option<Instant>,
 }
 
 impl Sandbox {
@@ -116,14 +110,15 @@ impl Sandbox {
             snapshot: None,
             names: Vec::new(),
             arming: 0,
-            warm: None,
-            is_prepared: false,
+            keep: None,
+            cost: None,
+            starter: None,
             is_timed: false,
             dropped: false,
             discards_files: false,
-            last_used: Instant::now(),
+            last_used: None,
         };
-        let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
+        let (state, changed) = (Mutex::new(state), Condvar::new());
         let (jail, lifts, entrances, trials) = Default::default();
         Self(Arc::new(Shared {
             bundle,
@@ -135,7 +130,6 @@ impl Sandbox {
             trials,
             state,
             changed,
-            starting,
         }))
     }
 
@@ -163,33 +157,6 @@ impl Sandbox {
         let snapshot = self.0.state().snapshot.take();
         self.0.changed.notify_all();
         drop(snapshot);
-    }
-
-    /// A warm sandbox starts at once, in the background, and does not stop when it is idle. A program that
-    /// is slow to start is kept warm in any case, so the first call tries a start.
-    pub fn keep_warm(&self, warm: bool) {
-        let was_warm = self.0.state().warm.replace(warm);
-        _ = self.0.time_idleness(&mut self.0.state());
-        if was_warm.is_none() || (warm && was_warm != Some(true)) {
-            let shared = self.0.clone();
-            _ = spawn(move || shared.warm_up());
-        }
-    }
-
-    /// Makes the namespaces in the background, so that the first replay need not.
-    pub fn prepare(&self) {
-        if !std::mem::replace(&mut self.0.state().is_prepared, true) {
-            let shared = self.0.clone();
-            _ = spawn(move || {
-                cache::unpack(&shared.bundle, &shared.cache, cache::Check::Listing)
-                    .map(|it| shared.jail.namespaces(&it))
-            });
-        }
-    }
-
-    /// Whether the server is running, and will stay so however long it is idle.
-    pub fn is_warm(&self) -> bool {
-        self.0.is_kept(&self.0.state())
     }
 
     /// Tells later replays the names of the signatures. Every check is armed in any case, but only at
@@ -328,20 +295,6 @@ impl Shared {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn is_kept(&self, state: &State) -> bool {
-        let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
-        warm || snapshot.start_up_processor > COLD_START_MAX
-    }
-
-    /// A fork that waits has descriptors in flight, of which a user may have only so many. So the many sandboxes that
-    /// need not be warm make none.
-    fn fork_ahead(&self, state: &State) {
-        if state.warm.is_none() || self.is_kept(state) {
-            // If this fails, so will the next replay, which then starts the server again.
-            _ = state.snapshot.as_ref().map(|it| it.prepare());
-        }
-    }
-
     fn start(
         &self,
         names: &[BugName],
@@ -351,57 +304,10 @@ impl Shared {
         Snapshot::start(&self.bundle, &self.cache, &self.jail, names, learning, like)
     }
 
-    fn warm_up(self: &Arc<Self>) {
-        // Most harnesses are quick, and an agent that has restarted is busy catching up.
-        let is_harness = self.bundle.harness().is_some();
-        let is_known = is_harness && cache::starts_quickly(&self.bundle, &self.cache);
-        if is_known && self.state().warm != Some(true) {
-            return;
-        }
-        let is_quick = match self.snapshot() {
-            Ok(snapshot) => snapshot.start_up_processor <= COLD_START_MAX,
-            Err(error) => return self.complain(&error),
-        };
-        if is_harness && is_quick && !is_known {
-            _ = cache::note_quick_start(&self.bundle, &self.cache);
-        }
-        let mut state = self.state();
-        self.fork_ahead(&state);
-        let is_kept = self.is_kept(&state);
-        let unwanted = state.snapshot.take_if(|it| !is_kept && Arc::strong_count(it) == 1);
-        drop(state);
-        self.changed.notify_all();
-        drop(unwanted);
-    }
-
     fn complain(&self, error: &Error) {
         if !self.state().dropped {
             tracing::warn!(service = self.bundle.name(), %error, "cannot replay");
         }
-    }
-
-    fn snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>, Error> {
-        let _starting = self.starting.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut state = self.state();
-        state.last_used = Instant::now();
-        if let Some(snapshot) = &state.snapshot {
-            return Ok(snapshot.clone());
-        }
-        if state.dropped {
-            return Err(std::io::Error::from(std::io::ErrorKind::Interrupted).into());
-        }
-        drop(state);
-        // Names would slow start-up, whose faults are all tolerated.
-        let snapshot = Arc::new(self.start(&[], self.learning, None)?);
-        let mut state = self.state();
-        if !state.names.is_empty() {
-            snapshot.arm(&state.names)?;
-        }
-        if !state.dropped {
-            (state.snapshot, state.last_used) = (Some(snapshot.clone()), Instant::now());
-            self.time_idleness(&mut state).inspect_err(|_| state.snapshot = None)?;
-        }
-        Ok(snapshot)
     }
 
     /// The snapshot may have been killed, or have lost its files, since its last use, so a failure earns one fresh start.
@@ -429,43 +335,6 @@ impl Shared {
         self.fork_ahead(&self.state());
         Ok(outcome?)
     }
-
-    /// Has a thread stop the snapshot once that is idle, unless it is kept.
-    fn time_idleness(self: &Arc<Self>, state: &mut State) -> std::io::Result<()> {
-        if !state.is_timed && state.snapshot.is_some() && !self.is_kept(state) {
-            let shared = self.clone();
-            spawn(move || shared.stop_when_idle())?;
-            state.is_timed = true;
-        }
-        Ok(())
-    }
-
-    /// Returns the snapshot, so that it is dropped without the lock.
-    fn stop_when_idle(&self) -> Option<Arc<Snapshot>> {
-        let mut state = self.state();
-        while let Some(idle_max) = state.snapshot.as_deref().map(idle_max)
-            && let Some(left) = idle_max.checked_sub(state.last_used.elapsed())
-        {
-            state =
-                self.changed.wait_timeout(state, left).unwrap_or_else(PoisonError::into_inner).0;
-        }
-        state.is_timed = false;
-        let is_kept = self.is_kept(&state);
-        state.snapshot.take_if(|_| !is_kept)
-    }
-}
-
-fn idle_max(snapshot: &Snapshot) -> Duration {
-    let is_small = snapshot.lone_bytes.is_some_and(|bytes| bytes <= SMALL_BYTES_MAX);
-    if is_small { SMALL_IDLE_MAX } else { IDLE_MAX }
-}
-
-fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<()> {
-    let work = || {
-        _ = set_real_time(false);
-        drop(work())
-    };
-    std::thread::Builder::new().name("sandbox".into()).spawn(work).map(drop)
 }
 
 /// What to tolerate once a benign request has tripped `fault`. How far apart two objects lie differs from run to run.

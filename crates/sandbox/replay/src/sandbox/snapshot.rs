@@ -21,7 +21,7 @@ use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
 use super::watch::{Budget, Heard, Passes, Stop, Watch};
 use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
-use super::{confine, filters, player};
+use super::{Cost, confine, filters, player};
 use crate::{Bundle, Error, FIXED_DATE, Harness};
 
 const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
@@ -91,7 +91,7 @@ pub struct Snapshot {
     pub uptime_ns: u64,
     /// The uptime until which a replay is still starting.
     listening_ns: u64,
-    pub start_up_processor: Duration,
+    pub cost: Cost,
     /// The memory of a harness that has one thread. Its forks need no look through `/proc` before their input.
     pub lone_bytes: Option<u64>,
     pub start_up_faults: Vec<Fault>,
@@ -135,7 +135,7 @@ impl Snapshot {
         like: Option<Conditions>,
     ) -> Result<Self, Error> {
         let launch = &bundle.manifest.launch;
-        let unpacked = unpack(bundle, cache, Check::Contents)?;
+        let unpacked = unpack(bundle, cache, Check::TO_RUN)?;
         let root = unpacked.root.as_os_str().as_encoded_bytes();
         let paths = [root, launch.folder.as_bytes(), launch.program.as_bytes()];
         let filter = filters::replay().map_err(io::Error::other)?;
@@ -178,7 +178,7 @@ impl Snapshot {
         let left_out = left_out.inspect_err(|_| signal(-first, libc::SIGKILL))?;
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
-            start_up_processor: watch.tasks.processor_time(),
+            cost: Cost::of(&mut watch.tasks),
             lone_bytes: watch.heard.lone_process.map(|process| {
                 let mut tasks = Tasks::new(process, true);
                 tasks.assume_alone();
@@ -187,7 +187,7 @@ impl Snapshot {
             channel: watch.channel,
             spare: Mutex::new(None),
             reuse: Mutex::default(),
-            niceness: AtomicI32::new(getpriority_process(None).map_err(io::Error::from)?),
+            niceness: AtomicI32::new(i32::MAX),
             forks: AtomicU64::new(0),
             listening_ns: early.listening_ns,
             left_out,
@@ -207,7 +207,7 @@ impl Snapshot {
     }
 
     /// Raises the snapshot's priority to the calling thread's, and returns that thread's niceness.
-    fn keep_up_with_caller(&self) -> io::Result<i32> {
+    pub(super) fn keep_up_with_caller(&self) -> io::Result<i32> {
         let niceness = getpriority_process(None)?;
         if self.niceness.fetch_min(niceness, Ordering::Relaxed) > niceness {
             set_group_niceness(self.keeper.id(), niceness);

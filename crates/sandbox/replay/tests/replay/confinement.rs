@@ -93,7 +93,7 @@ fn no_path_leads_under_a_covered_root_even_after_a_restart() {
 #[test]
 fn sandboxes_share_no_network_namespace() {
     let networks = |server: &Running| {
-        server.sandbox.keep_warm(true);
+        server.sandbox.keep(cordon_replay::Keep::Fork).unwrap();
         assert!(server.trips("boom"));
         let of = |id| fs::read_link(format!("/proc/{id}/ns/net")).ok();
         ids_in(server.cache.path())
@@ -231,7 +231,7 @@ fn await_end(processes: &[rustix::fd::OwnedFd]) {
 #[test]
 fn a_killed_snapshot_is_replaced() {
     let server = Running::shaped("workers");
-    server.sandbox.keep_warm(true);
+    server.sandbox.keep(cordon_replay::Keep::Fork).unwrap();
     assert!(server.trips("boom"));
     let processes = processes_in(server.cache.path());
     processes.iter().for_each(|process| _ = pidfd_send_signal(process, Signal::KILL));
@@ -242,7 +242,7 @@ fn a_killed_snapshot_is_replaced() {
 #[test]
 fn dropping_a_sandbox_ends_its_processes() {
     let Running { sandbox, cache } = Running::shaped("daemon");
-    sandbox.keep_warm(true);
+    sandbox.keep(cordon_replay::Keep::Fork).unwrap();
     sandbox.start().unwrap();
     let processes = processes_in(cache.path());
     drop(sandbox);

@@ -223,13 +223,32 @@ fn a_damaged_byte_in_an_unpacked_build_is_mended() {
     assert!(is_mended_after(|server| server.sandbox.stop()));
 }
 
+#[test]
+fn a_scrub_mends_a_damaged_byte_under_a_running_sandbox() {
+    assert!(is_mended_after(|server| server.sandbox.scrub(Duration::ZERO).unwrap()));
+}
+
+fn bytes_read() -> u64 {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+/// Each copy has 1 MiB that stands in for `/dev/urandom`.
+#[test]
+fn a_scrub_hashes_the_unpacked_files_and_a_start_does_not() {
+    let server = Running::shaped("epoll");
+    server.sandbox.unpack().unwrap();
+    let before = bytes_read();
+    server.sandbox.start().unwrap();
+    server.sandbox.scrub(Duration::from_secs(3600)).unwrap();
+    assert!(bytes_read() - before < 1 << 20);
+    server.sandbox.scrub(Duration::ZERO).unwrap();
+    assert!(bytes_read() - before > 1 << 20);
+}
+
 /// An agent loads each build before it is ready, and most never replay it.
 #[test]
 fn loading_a_build_does_not_read_its_unpacked_files() {
-    let bytes_read = || {
-        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
-        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
-    };
     let server = Running::shaped("epoll");
     server.sandbox.unpack().unwrap();
     let before = bytes_read();

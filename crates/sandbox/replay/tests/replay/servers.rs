@@ -206,11 +206,18 @@ fn a_tolerated_over_read_through_a_stored_pointer_excuses_no_under_read() {
 }
 
 #[test]
-fn a_server_that_is_slow_to_start_is_kept_warm_on_any_host() {
+fn a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up() {
+    use cordon_replay::{Keep, Sandbox};
     let server = Service::new("epoll", "").with("slow-start", "").run();
-    server.sandbox.keep_warm(false);
-    server.sandbox.start().unwrap();
-    assert!(server.sandbox.is_warm() && server.trips("boom"));
+    server.sandbox.keep(Keep::Program).unwrap();
+    let kept = server.sandbox.kept();
+    assert_eq!(kept.level, Some(Keep::Program));
+    assert!(kept.cost.is_some_and(|it| it.start_up.as_millis() > 200 && it.threads >= 2));
+    let later = Sandbox::new(server.sandbox.bundle().clone(), server.cache.path());
+    assert!(later.recall_cost() && later.kept().cost == kept.cost);
+    server.sandbox.stop();
+    assert_eq!(server.sandbox.kept().level, None);
+    assert!(server.trips("boom") && server.sandbox.kept().level == Some(Keep::Program));
 }
 
 #[test]

@@ -1,0 +1,151 @@
+//! Starts, stops and checks sandboxes in the background, as their [budget](crate::guard::budget) says.
+//!
+//! It does one or two things at a time, at a low priority, so that the host's own servers keep their cores.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use cordon_ledger::Digest;
+use cordon_replay::{Error, Keep, Sandbox};
+use cordon_sandbox::Program;
+
+use crate::files::config::Config;
+use crate::guard::budget::{Budget, Claim, share};
+use crate::limits::{CORES_FOR_TWO_WARMERS, SANDBOX_TRIAL_PAUSE_MAX, SCRUB_EVERY, SCRUB_PAUSE};
+use crate::locks::lock_mutex;
+use crate::niceness::Urgency;
+
+/// What the host is, as far as its sandboxes are concerned.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Duties {
+    pub is_member: bool,
+    /// The services that have a detector here.
+    pub detected: BTreeSet<String>,
+    /// Until the host has caught up, only a member's and a detector's sandboxes start.
+    pub has_been_ready: bool,
+}
+
+pub(crate) struct Warming {
+    /// The budgets of an ordinary host and of a member.
+    budgets: [Budget; 2],
+    warmers: usize,
+    salt: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    duties: Duties,
+    busy: BTreeSet<Digest>,
+    /// When each module's last chore failed.
+    failed: BTreeMap<Digest, Instant>,
+    /// The module that was last scrubbed, and when.
+    scrubbed: (Option<Digest>, Instant),
+}
+
+/// Whoever gets one must [`Warming::run`] it.
+pub(crate) struct Chore {
+    pub module: Digest,
+    program: Arc<Program>,
+    work: Work,
+}
+
+#[derive(Clone, Copy)]
+enum Work {
+    Keep(Keep),
+    /// Finds out what a program costs that has no room so far, since it may be slow enough to deserve some.
+    Measure(Keep),
+    Scrub,
+}
+
+impl Warming {
+    pub fn new(config: &Config) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (duties, busy, failed) = Default::default();
+        Self {
+            budgets: Budget::of(config),
+            warmers: if cores >= CORES_FOR_TWO_WARMERS { 2 } else { 1 },
+            salt: rand::random(),
+            state: Mutex::new(State { duties, busy, failed, scrubbed: (None, Instant::now()) }),
+        }
+    }
+
+    /// Returns whether they have changed.
+    pub fn set_duties(&self, duties: Duties) -> bool {
+        let known = &mut lock_mutex(&self.state).duties;
+        let duties =
+            Duties { has_been_ready: known.has_been_ready || duties.has_been_ready, ..duties };
+        std::mem::replace(known, duties) != *known
+    }
+
+    /// The next thing to do about the `loaded` programs, which are in order, unless enough is being done already.
+    pub fn next_chore(&self, loaded: &[(Digest, Arc<Program>)]) -> Option<Chore> {
+        let state = &mut *lock_mutex(&self.state);
+        let (duties, now) = (&state.duties, Instant::now());
+        state.failed.retain(|_, at| now < *at + SANDBOX_TRIAL_PAUSE_MAX);
+        let loaded = Vec::from_iter(loaded.iter().filter_map(|it| Some((it, it.1.native()?))));
+        let claims = Vec::from_iter(loaded.iter().map(|((module, _), sandbox)| Claim {
+            kept: sandbox.kept(),
+            is_detected: duties.detected.contains(sandbox.bundle().name()),
+            lot: u64::from_le_bytes(std::array::from_fn(|it| module.0[it])) ^ self.salt,
+        }));
+        let mut shares =
+            share(self.budgets[usize::from(duties.is_member)], duties.is_member, &claims);
+        shares.retain(|&(at, level)| {
+            let (module, claim) = (loaded[at].0.0, &claims[at]);
+            // A detector's start must not wait for a slow one of less importance.
+            let warmers = if claim.is_detected { 2 } else { self.warmers };
+            (duties.has_been_ready || level == Keep::Fork)
+                && state.busy.len() < warmers
+                && !(state.busy.contains(&module) || state.failed.contains_key(&module))
+        });
+        // Room is made before it is taken.
+        shares.sort_by_key(|&(at, level)| claims[at].kept.level <= Some(level));
+        let change = shares.iter().find_map(|&(at, level)| match claims[at].kept {
+            kept if kept.cost.is_none() && level < Keep::Program => {
+                Some((at, Work::Measure(level)))
+            }
+            kept => (kept.level != Some(level)).then_some((at, Work::Keep(level))),
+        });
+        let scrub = || {
+            let (last, _) = Some(state.scrubbed).filter(|it| now >= it.1 + SCRUB_PAUSE)?;
+            let next =
+                shares.iter().map(|it| it.0).min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
+            Some((next?, Work::Scrub))
+        };
+        let (at, work) = change.or_else(scrub)?;
+        let (module, program) = loaded[at].0.clone();
+        if let Work::Scrub = work {
+            state.scrubbed = (Some(module), now);
+        }
+        state.busy.insert(module);
+        Some(Chore { module, program, work })
+    }
+
+    pub fn run(&self, chore: Chore) -> Result<(), Error> {
+        let outcome = chore.program.native().map_or(Ok(()), |it| chore.work.run(it));
+        let mut state = lock_mutex(&self.state);
+        state.busy.remove(&chore.module);
+        state.failed.extend(outcome.is_err().then(|| (chore.module, Instant::now())));
+        outcome
+    }
+}
+
+impl Work {
+    fn run(self, sandbox: &Sandbox) -> Result<(), Error> {
+        // Files and namespaces are made under locks that others wait for, so that is not done at the lowest priority.
+        let start = |level| {
+            Urgency::Check.run(|| sandbox.prepare())?;
+            Urgency::Background.run(|| sandbox.keep(level))
+        };
+        match self {
+            Self::Keep(level @ (Keep::Program | Keep::Fork)) => {
+                start(level).map(|()| sandbox.stand_by())
+            }
+            Self::Keep(level) => Urgency::Check.run(|| sandbox.keep(level)),
+            Self::Measure(_) if sandbox.recall_cost() => Ok(()),
+            Self::Measure(level) => start(Keep::Program).inspect_err(|_| _ = sandbox.keep(level)),
+            Self::Scrub => Urgency::Background.run(|| sandbox.scrub(SCRUB_EVERY)),
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! When a sandbox's program starts and stops.
+//!
+//! A replay starts the program if it must, and the program stops when it has been idle for a while. An owner with many
+//! sandboxes tells each what to [keep](Sandbox::keep) ready beyond that.
+
+use std::io;
+use std::sync::{Arc, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+use serde::{Deserialize, Serialize};
+
+use super::cache::{self, Check};
+use super::tasks::{Tasks, set_group_niceness};
+use super::{Sandbox, Shared, Snapshot, State, set_real_time};
+use crate::Error;
+
+/// A program that is not kept running stops after this long without a replay.
+const IDLE_MAX: Duration = Duration::from_secs(10);
+/// A replay that waits for another thread's start lends it its priority this often, in case a process was just made.
+const LEND_EVERY: Duration = Duration::from_millis(10);
+
+/// What a sandbox has ready between replays. Each level includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Keep {
+    Nothing,
+    /// Its unpacked files and its namespaces.
+    Namespaces,
+    /// The program, stopped where it waits for its first client.
+    Program,
+    /// The next replay's process too. That has descriptors in flight, of which a user may have only so many.
+    Fork,
+}
+
+/// What it takes to keep a program running, and to start it again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cost {
+    pub bytes: u64,
+    /// Each thread and process takes a process id.
+    pub threads: u64,
+    /// The processor time of its start-up.
+    pub start_up: Duration,
+}
+
+impl Cost {
+    pub(super) fn of(tasks: &mut Tasks) -> Self {
+        let (usage, threads) = (tasks.usage(0), tasks.thread_count() as u64);
+        Self { bytes: usage.resident_bytes, threads, start_up: usage.processor }
+    }
+}
+
+/// What the owner of a sandbox needs to know, to decide what that keeps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Kept {
+    /// What the sandbox has ready for good. It is `None` if it has not been told, or has lost its program.
+    pub level: Option<Keep>,
+    pub cost: Option<Cost>,
+    pub last_used: Option<Instant>,
+}
+
+impl Sandbox {
+    /// Makes `level` ready, at the calling thread's priority, and gives up whatever is beyond it. A replay that has
+    /// to wait for the start raises that thread's priority to its own.
+    pub fn keep(&self, level: Keep) -> Result<(), Error> {
+        let shared = &self.0;
+        shared.state().keep = Some(level);
+        if level >= Keep::Program {
+            shared.running_snapshot()?;
+            return Ok(());
+        }
+        let mut state = shared.state();
+        let is_idle = state.idle_in().is_none();
+        let unwanted = state.snapshot.take_if(|_| is_idle);
+        shared.time_idleness(&mut state)?;
+        drop(state);
+        drop(unwanted);
+        match level {
+            Keep::Nothing => shared.jail.release(),
+            _ => self.prepare()?,
+        }
+        Ok(())
+    }
+
+    /// Unpacks the files and makes the namespaces, unless they are there.
+    pub fn prepare(&self) -> Result<(), Error> {
+        let unpacked = cache::unpack(&self.0.bundle, &self.0.cache, Check::Listing)?;
+        Ok(self.0.jail.namespaces(&unpacked).map(drop)?)
+    }
+
+    /// Gives a program that was started at a low priority that of the calling thread, so that it wakes promptly.
+    pub fn stand_by(&self) {
+        let state = self.0.state();
+        _ = state.snapshot.as_ref().map(|it| it.keep_up_with_caller());
+        self.0.fork_ahead(&state);
+    }
+
+    pub fn kept(&self) -> Kept {
+        let state = self.0.state();
+        let level = state.keep.filter(|&it| it < Keep::Program || state.snapshot.is_some());
+        Kept { level, cost: state.cost, last_used: state.last_used }
+    }
+
+    /// Learns the program's [`Cost`] from an earlier start on this machine. Returns whether there was one.
+    pub fn recall_cost(&self) -> bool {
+        let noted = cache::noted_cost(&self.0.bundle, &self.0.cache);
+        let mut state = self.0.state();
+        state.cost = state.cost.or(noted);
+        state.cost.is_some()
+    }
+
+    /// Hashes the unpacked files, unless that was done `within` this time. If they are damaged, it mends them and
+    /// stops the program, which may have read them.
+    pub fn scrub(&self, within: Duration) -> Result<(), Error> {
+        let outcome = cache::scrub(&self.0.bundle, &self.0.cache, within);
+        if !matches!(outcome, Ok(true)) {
+            self.stop();
+        }
+        outcome.map(drop)
+    }
+}
+
+impl State {
+    /// How long until the program has been idle for long enough to stop, unless it has been.
+    fn idle_in(&self) -> Option<Duration> {
+        IDLE_MAX.checked_sub(self.last_used?.elapsed())
+    }
+
+    fn keeps_running(&self) -> bool {
+        self.keep >= Some(Keep::Program)
+    }
+}
+
+impl Shared {
+    pub(super) fn fork_ahead(&self, state: &State) {
+        if state.keep.is_none_or(|it| it == Keep::Fork) {
+            // If this fails, so will the next replay, which then starts the server again.
+            _ = state.snapshot.as_ref().map(|it| it.prepare());
+        }
+    }
+
+    /// The snapshot, for a replay.
+    pub(super) fn snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>, Error> {
+        let snapshot = self.running_snapshot()?;
+        let mut state = self.state();
+        state.last_used = Some(Instant::now());
+        self.time_idleness(&mut state).inspect_err(|_| state.snapshot = None)?;
+        Ok(snapshot)
+    }
+
+    fn running_snapshot(&self) -> Result<Arc<Snapshot>, Error> {
+        let mut state = self.state();
+        while let Some(starter) = state.starter {
+            lend_priority(starter);
+            let woken = self.changed.wait_timeout(state, LEND_EVERY);
+            state = woken.unwrap_or_else(PoisonError::into_inner).0;
+        }
+        if let Some(snapshot) = &state.snapshot {
+            return Ok(snapshot.clone());
+        }
+        if state.dropped {
+            return Err(io::Error::from(io::ErrorKind::Interrupted).into());
+        }
+        state.starter = Some(rustix::thread::gettid());
+        drop(state);
+        // Names would slow start-up, whose faults are all tolerated.
+        let started = self.start(&[], self.learning, None);
+        let mut state = self.state();
+        state.starter = None;
+        self.changed.notify_all();
+        let snapshot = Arc::new(started?);
+        if !state.names.is_empty() {
+            snapshot.arm(&state.names)?;
+        }
+        if !state.dropped {
+            state.snapshot = Some(snapshot.clone());
+        }
+        let is_news = state.cost.replace(snapshot.cost).is_none() && state.keep.is_some();
+        drop(state);
+        if is_news {
+            _ = cache::note_cost(&self.bundle, &self.cache, snapshot.cost);
+        }
+        Ok(snapshot)
+    }
+
+    /// Has a thread stop the snapshot once that is idle, unless it is kept.
+    fn time_idleness(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
+        if !state.is_timed && state.snapshot.is_some() && !state.keeps_running() {
+            let shared = self.clone();
+            std::thread::Builder::new().name("sandbox".into()).spawn(move || {
+                _ = set_real_time(false);
+                shared.stop_when_idle()
+            })?;
+            state.is_timed = true;
+        }
+        Ok(())
+    }
+
+    fn stop_when_idle(&self) {
+        let mut state = self.state();
+        while let Some(left) = state.idle_in().filter(|_| state.snapshot.is_some()) {
+            state =
+                self.changed.wait_timeout(state, left).unwrap_or_else(PoisonError::into_inner).0;
+        }
+        state.is_timed = false;
+        let (keeps_running, level) = (state.keeps_running(), state.keep);
+        let unwanted = state.snapshot.take_if(|_| !keeps_running);
+        drop(state);
+        drop(unwanted);
+        if level == Some(Keep::Nothing) {
+            self.jail.release();
+        }
+    }
+}
+
+/// Raises a thread, and the program that it is starting, to the caller's priority, if the system permits that.
+fn lend_priority(starter: Pid) {
+    let Ok(niceness) = getpriority_process(None) else { return };
+    let is_lower = |task| getpriority_process(Some(task)).is_ok_and(|it| it > niceness);
+    if is_lower(starter) {
+        _ = setpriority_process(Some(starter), niceness);
+    }
+    let children = std::fs::read_to_string(format!("/proc/self/task/{starter}/children"));
+    // The newest child is the last, and each leads the process group of its sandbox.
+    let newest = children.ok().and_then(|it| it.split_whitespace().last()?.parse().ok());
+    if let Some(child) = newest.filter(|&it| Pid::from_raw(it).is_some_and(is_lower)) {
+        set_group_niceness(child, niceness);
+    }
+}

@@ -1,0 +1,30 @@
+# Warm sandboxes
+
+One budget of memory, process ids and descriptors decides which sandboxes keep running between replays. They are started one or two at a time, at a low priority, and a replay that waits for one lends it its own. A start no longer hashes the build, which a background check does each hour.
+
+## The problem
+
+0.3.0 had four rules. Members and detectors kept every sandbox, any host kept one that took over 200 ms to start, a small harness stayed for 300 s, and the rest for 10 s. A stress test and a profile found three faults.
+
+- Nothing bounded the sum. Fifty builds took 3.8 GB on every host, and a member with 200 builds ran out of 2,048 descriptors.
+- All of them started at once, at the engine's priority. A member's restart took a server beside it from 115,000 requests a second to 5.
+- Most witnesses were cold, and each cold start hashed its whole build. On full cores a witness's median start took 211 ms, and 23 without that and two smaller costs.
+
+## The options
+
+| For the hash | Verdict |
+|---|---|
+| Drop it | No. Flipped bits once made an audit fail |
+| Skip it if any agent has hashed the copy lately | Not enough by itself. It gains only where hosts share a cache, as the lab's do |
+| Remember the check in the agent | A restart would hash every build again |
+| **Note the files' inodes and times of change beside the copy, and hash in the background** | Chosen. A start still sees every write by a program. A disk's own damage is seen within an hour, and now also under a sandbox that keeps running |
+
+| For the budget | Verdict |
+|---|---|
+| Memory only | A lab of 2,000 hosts runs out of process ids first, and a member with the manual's limit out of descriptors |
+| Read the machine's free process ids at each start | Hosts that start together all see room. The lab divides 8,192 among a machine's hosts instead |
+| A hard limit | A fleet's only server would be cold if it were larger than the budget. So the last one may overdraw |
+
+A sandbox without room for its program keeps its namespaces if it can, since the kernel makes those under locks that the whole machine shares. For the same reason they are made at the agent's starting niceness, and only the program's start-up runs 10 lower. An agent that may not raise its priority again lowers nothing.
+
+The copy of the tallies that survives a kill was written at once after each detection or blocked request. It is now written 300 ms later, behind the engine. That is after most outbreaks, and a burst shares one write. A kill can lose those 300 ms of counts. Records of stopped attacks are still copied at once.
