@@ -110,10 +110,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-282 | [An attack is answered after its handler has waited briefly](attack-after-a-short-wait.md) |
 | undo-380 | [A small overrun ends the worker if an answered request answers otherwise when it runs again](reply-that-differs.md) |
 | undo-404, undo-400 | [A rewind keeps the time zone that an attack chose](rewind-keeps-a-time-zone.md) |
-| undo-405, undo-401, undo-420 | [A rewind zeroes stored data if a library has its own `read`](foreign-read-leaves-zeros.md) |
 | undo-421 | [An attack is answered if its request has waited, and then allocated in a callback](callback-after-a-wait.md) |
-| undo-450 | [A rewind zeroes stored data if a library has its own `read` and the stack has no limit](foreign-read-on-an-unlimited-stack.md) |
-| undo-451 | [A client is dropped if its coroutine outlives the program's first thread](coroutine-outlives-the-first-thread.md) |
 | user-281 | [An attack is not undone if the server drains its datagrams first](drained-datagrams.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
 | verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
@@ -750,6 +747,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-385 | [A search leaves a socket option on an innocent client](search-leaves-a-socket-option.md) |
 | undo-402 | [A timer in a library's event loop drops an innocent client](librarys-loop-blames-its-client.md) |
 | undo-403 | [A rewind frees the states of `regexec` if the server has its own `malloc`](rewind-frees-a-matchers-states.md) |
+| undo-405, undo-401, undo-420 | [A rewind zeroes stored data if a library has its own `read`](foreign-read-leaves-zeros.md) |
+| undo-450 | [A rewind zeroes stored data if a library has its own `read` and the stack has no limit](foreign-read-on-an-unlimited-stack.md) |
+| undo-451 | [A client is dropped if its coroutine outlives the program's first thread](coroutine-outlives-the-first-thread.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
 | user-2 | [A server that limits its own memory served nobody](own-limit-on-memory.md) |

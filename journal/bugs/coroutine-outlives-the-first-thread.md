@@ -1,6 +1,6 @@
 # A client is dropped if its coroutine outlives the program's first thread
 
-Ids: undo-451. Open.
+Ids: undo-451. Fixed.
 
 **Found by** an independent test of [the fix for undo-420](foreign-read-leaves-zeros.md), of which it is the rest.
 
@@ -8,6 +8,6 @@ Ids: undo-451. Open.
 
 **Cause.** While a program has one thread, `lend` in `contain/staging.c` gives that thread's memory to a coroutine. The thread unmaps it when it ends, unless another read has begun since.
 
-**Untried.** Keep the first thread's memory mapped while it is lent.
+**The fix.** No thread lends its memory any more. [Each such read has a buffer of its own](foreign-read-leaves-zeros.md).
 
-**Test.** `testing/known-bugs/run undo-451`, an expected failure.
+**Test.** `testing/known-bugs/run undo-451`.

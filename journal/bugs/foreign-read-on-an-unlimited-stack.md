@@ -1,6 +1,6 @@
 # A rewind zeroes stored data if a library has its own `read` and the stack has no limit
 
-Ids: undo-450. Open.
+Ids: undo-450. Fixed.
 
 **Found by** an independent test of [the fix for undo-420](foreign-read-leaves-zeros.md).
 
@@ -8,6 +8,6 @@ Ids: undo-450. Open.
 
 **Cause.** In a program with several threads, `lend` in `contain/staging.c` stages a read only on the thread's own stack. `find_main_stack` gives an unlimited stack the size 0, so the first thread passes for a coroutine.
 
-**Untried.** Go by `cordon_stack_bottom`, which allows for an unlimited stack.
+**The fix.** No thread lends its memory any more. [Each such read has a buffer of its own](foreign-read-leaves-zeros.md).
 
-**Test.** `testing/known-bugs/run undo-450`, an expected failure.
+**Test.** `testing/known-bugs/run undo-450`.

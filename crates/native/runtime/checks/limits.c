@@ -8,6 +8,7 @@
 
 #include "../contain/next.h"
 #include "checks.h"
+#include "cordon_undo.h"
 
 /* An armed thread maps about four times the memory of its stack. */
 enum { GROWTH = 4, TAG = GROWTH - 1 };
@@ -21,7 +22,7 @@ static bool is_memory(int resource) { return resource == RLIMIT_AS || resource =
 static rlim_t share_of(int resource) {
     const rlim_t mapped = 1UL << 30, reserved = ((rlim_t)REGION_COUNT << REGION_SHIFT) + (CORDON_ADDRESS_MASK + 1) / CORDON_GRANULE;
     /* The sidecar's mailbox takes about as many addresses again as the runtime's own mappings. */
-    return resource == RLIMIT_AS ? reserved + 2 * mapped : mapped;
+    return resource == RLIMIT_AS ? reserved + CORDON_READ_BUFFERS_BYTES + 2 * mapped : mapped;
 }
 
 static rlim_t widen(int resource, rlim_t asked) {

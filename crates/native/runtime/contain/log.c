@@ -71,8 +71,7 @@ void cordon_undo_commit(void) {
 static void end_thread(void *memory) {
     cordon_undo.pauses = 0;
     cordon_undo_commit();
-    /* That coroutine may go on in another thread. */
-    if (cordon_undo.loan != LENT_TO_COROUTINE) munmap(memory, MEMORY_BYTES);
+    munmap(memory, MEMORY_BYTES);
     /* Other destructors of the thread may still run, and must take no checkpoint. */
     cordon_undo = (struct undo){.pauses = 1};
     cordon_undo_log = (struct cordon_undo_log){0};

@@ -12,7 +12,7 @@ static _Atomic uintptr_t batch;
 static _Atomic size_t taken_count;
 
 /* A log is mapped as a stack is, because `ulimit -d` would count all its untouched pages for each thread. */
-static char *map(size_t bytes) {
+char *cordon_map_sparse(size_t bytes) {
     char *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_GROWSDOWN, -1, 0);
     if (memory == MAP_FAILED) return NULL;
     /* With huge pages, every thread would hold megabytes. */
@@ -26,8 +26,8 @@ char *cordon_undo_map_log(size_t bytes) {
         const size_t left = seen % BATCH_LOGS;
         if (atomic_compare_exchange_weak(&batch, &seen, seen - 1)) return (char *)(seen - left) + (left - 1) * bytes;
     }
-    char *first = taken_count++ < BATCH_LOGS / 2 ? NULL : map(BATCH_LOGS * bytes);
-    if (!first) return map(bytes);
+    char *first = taken_count++ < BATCH_LOGS / 2 ? NULL : cordon_map_sparse(BATCH_LOGS * bytes);
+    if (!first) return cordon_map_sparse(bytes);
     uintptr_t seen = batch;
     /* Another thread may have brought a batch meanwhile. */
     if (seen % BATCH_LOGS || !atomic_compare_exchange_strong(&batch, &seen, (uintptr_t)first + BATCH_LOGS - 1))

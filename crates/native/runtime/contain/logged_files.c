@@ -160,7 +160,7 @@ static size_t stage_line(line_reader *reader, char *staged, int capacity, FILE *
 }
 
 static char *receive_line(line_reader *reader, char *line, int capacity, FILE *stream, size_t *stored) {
-    char *staged = capacity > 0 ? cordon_stage_input(stream->_fileno, capacity, 0) : NULL;
+    char *staged = capacity > 0 && capacity <= STAGED_BYTES_MAX ? cordon_stage_input(stream->_fileno, capacity, 0) : NULL;
     if (!staged) return reader(line, capacity, stream);
     cordon_deliver_input(&(struct iovec){line, capacity}, staged, *stored = stage_line(reader, staged, capacity, stream));
     return *stored ? line : NULL;

@@ -31,7 +31,8 @@ extern bool cordon_has_foreign_reads;
 char *cordon_staging_for_read(int descriptor, size_t capacity, int flags);
 char *cordon_staging(size_t capacity); /* For a read that consumes nothing. */
 void cordon_unstage(void *buffer, const char *staged, ssize_t length);
-/* The same for a read that follows a commit, and may take a checkpoint. The last call leaves only `kept` of its bytes. */
+/* The same for a read that follows a commit, and may take a checkpoint. The second call must follow if the first has
+ * given memory. The last leaves only `kept` of the bytes. */
 char *cordon_stage_input(int descriptor, size_t capacity, int flags);
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length);
 void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length);
@@ -39,6 +40,14 @@ void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t lengt
 static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !(cordon_undo.owner_awaits_reply && cordon_undo.valid); }
 bool cordon_opened_since_checkpoint(int descriptor);
 static inline bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
+
+/* ---- read_buffers.c */
+
+enum { READ_BUFFER_BYTES = 16 << 20 };
+/* Null if none is left. */
+char *cordon_take_read_buffer(void);
+bool cordon_is_read_buffer(const char *address);
+void cordon_return_read_buffer(const char *buffer, size_t used_bytes);
 
 /* ---- batch.c */
 

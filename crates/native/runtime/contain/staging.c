@@ -4,7 +4,6 @@
 #include <gnu/libc-version.h>
 #include <string.h>
 #include <sys/ioctl.h>
-#include <sys/single_threaded.h>
 #include <unistd.h>
 
 #include "descriptors.h"
@@ -14,6 +13,8 @@
 enum { PINNED_BYTES_MAX = 256 << 10 };
 
 bool cordon_has_foreign_reads;
+/* Files are read only with `read`. */
+static bool has_foreign_file_reads;
 
 static bool is_c_librarys(const void *function, void *next) {
     extern const char runtime_start[] __asm__("__start_cordon_runtime"), runtime_end[] __asm__("__stop_cordon_runtime");
@@ -25,6 +26,7 @@ static bool is_c_librarys(const void *function, void *next) {
 #define IS_C_LIBRARYS(name) is_c_librarys((const void *)(name), (void *)NEXT(name))
 
 __attribute__((constructor(101))) static void find_foreign_reads(void) {
+    has_foreign_file_reads = !IS_C_LIBRARYS(read);
     cordon_has_foreign_reads = !(IS_C_LIBRARYS(read) && IS_C_LIBRARYS(readv) && IS_C_LIBRARYS(recv) && IS_C_LIBRARYS(recvfrom) &&
                                  IS_C_LIBRARYS(recvmsg) && IS_C_LIBRARYS(recvmmsg));
 }
@@ -51,7 +53,7 @@ static bool may_block(int descriptor, size_t capacity, int flags) {
 }
 
 char *cordon_staging_for_read(int descriptor, size_t capacity, int flags) {
-    if (cordon_has_foreign_reads) return NULL;
+    if (is_owner(descriptor) ? cordon_has_foreign_reads : has_foreign_file_reads) return NULL;
     /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
     bool same_client = cordon_undo_open() && is_at_client() && is_owner(descriptor) && is_live_client(descriptor);
     if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
@@ -75,38 +77,37 @@ static __thread const void *displaced_from;
 
 static size_t least(size_t one, size_t other) { return one < other ? one : other; }
 
-/* Only one of a thread's foreign reads is staged at a time, in memory that nothing else writes. */
-static char *lend(void) {
-    /* A coroutine may outlive this thread, and its memory. */
-    if (!__libc_single_threaded && !cordon_is_in_own_stack(__builtin_frame_address(0))) return NULL;
-    const bool is_free = cordon_undo.loan == NOT_LENT;
-    cordon_undo.loan = is_free ? LENT : LENT_TO_COROUTINE;
-    return is_free ? cordon_undo.memory + LENT_OFFSET : NULL;
+/* A signature may come while a dormant read waits. A program that polls its descriptors is armed before it reads. */
+static bool may_be_armed_meanwhile(const struct descriptor *entry, int flags) {
+    return cordon_generation_page[0] && entry && !entry->watched && !entry->is_polled && !(flags & MSG_DONTWAIT) && !cordon_undo.pauses;
 }
 
 char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
     displaced_bytes = 0;
-    if (!cordon_undo_wanted() || capacity > STAGED_BYTES_MAX) return NULL;
-    const struct descriptor *entry = cordon_descriptor_classified(descriptor);
+    const bool is_armed = cordon_undo_wanted();
+    const struct descriptor *entry = is_armed ? cordon_descriptor_classified(descriptor) : cordon_descriptor(descriptor);
+    if (capacity > READ_BUFFER_BYTES || !(is_armed || may_be_armed_meanwhile(entry, flags))) return NULL;
     /* With MSG_TRUNC, TCP counts bytes that it does not store. */
     bool may_be_undone = entry && (entry->role == ROLE_DATAGRAM || (is_connection(entry) && !(flags & MSG_TRUNC)));
-    if (!may_be_undone || !cordon_undo_begin()) return NULL;
-    return cordon_has_foreign_reads ? lend() : cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX;
+    if (!may_be_undone) return NULL;
+    if (!is_armed || cordon_has_foreign_reads || capacity > STAGED_BYTES_MAX) return cordon_take_read_buffer();
+    return cordon_undo_begin() ? cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX : NULL;
 }
 
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length) {
-    /* A coroutine may have moved to a thread that has no log. */
-    char *displaced = cordon_undo.memory ? cordon_undo.memory + DISPLACED_OFFSET : NULL;
+    const bool is_borrowed = cordon_is_read_buffer(staged);
+    if (is_borrowed) cordon_poll();
+    const bool saves = length <= STAGED_BYTES_MAX && (!is_borrowed || (length && cordon_undo_wanted() && cordon_undo_begin()));
     displaced_from = length ? parts->iov_base : NULL;
     for (size_t at = 0; at < length; at += parts++->iov_len) {
-        if (displaced) memcpy(displaced + at, parts->iov_base, least(parts->iov_len, length - at));
+        if (saves) memcpy(cordon_undo.memory + DISPLACED_OFFSET + at, parts->iov_base, least(parts->iov_len, length - at));
         memcpy(parts->iov_base, staged + at, least(parts->iov_len, length - at));
     }
-    displaced_bytes = displaced ? length : 0;
-    if (displaced && staged == cordon_undo.memory + LENT_OFFSET) cordon_undo.loan = NOT_LENT;
+    displaced_bytes = saves ? length : 0;
+    if (is_borrowed) cordon_return_read_buffer(staged, length);
 }
 
-/* If the read began while the program was dormant, the old bytes are unknown, and zeros at least end a text. */
+/* If the read was not staged, the old bytes are unknown, and zeros at least end a text. */
 void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length) {
     const char *displaced = cordon_undo.memory + DISPLACED_OFFSET;
     /* They may be another coroutine's. */

@@ -26,8 +26,7 @@ enum {
     READINGS_BYTES_MAX = 64 << 10,
     DISPLACED_OFFSET = READINGS_OFFSET + READINGS_BYTES_MAX,
     STAGED_BYTES_MAX = LOG_BYTES / 8,
-    LENT_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
-    SHOWN_OFFSET = LENT_OFFSET + STAGED_BYTES_MAX,
+    SHOWN_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
     SHOWN_BYTES = 640 << 10,
     ACTIONS_OFFSET = SHOWN_OFFSET + SHOWN_BYTES,
     /* Each read of a batch peeks at its client's earlier bytes again, and a repeated run may spin on one that fails. */
@@ -181,11 +180,9 @@ struct redo {
 };
 
 struct undo {
-    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced, what
-     * a foreign read is lent, the variables that others may see, and the actions. */
+    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced,
+     * the variables that others may see, and the actions. */
     char *memory;
-    /* Whether a foreign read has that part, and whether the thread has begun another read meanwhile. */
-    enum { NOT_LENT, LENT, LENT_TO_COROUTINE } loan;
     struct action *actions;
     size_t action_count;
     size_t deferred_bytes;
@@ -275,6 +272,8 @@ extern __thread struct undo cordon_undo;
 void cordon_undo_abandon(void);
 /* Commits, and starts an empty log. It returns false if there is no memory for one. */
 bool cordon_undo_begin(void);
+/* Maps memory that costs nothing until it is touched, or returns null. */
+char *cordon_map_sparse(size_t bytes);
 /* Null if there is no memory. `bytes` is the same in every call. The caller unmaps the log. */
 char *cordon_undo_map_log(size_t bytes);
 /* Opens the log for a checkpoint at its present position. */

@@ -29,6 +29,9 @@ extern __thread struct cordon_undo_log cordon_undo_log;
 
 static inline bool cordon_undo_open(void) { return cordon_undo_log.end != NULL; }
 
+/* The addresses that contain/read_buffers.c reserves. */
+#define CORDON_READ_BUFFERS_BYTES ((size_t)1 << 40)
+
 /* Says whether every function of the program enters a clone that logs its stores. */
 void cordon_undo_arming(bool complete);
 /* Around a library's call whose own state need not be undone. */

@@ -2,7 +2,7 @@
 
 Trigger: the server is armed, and its first thread calls `pthread_exit` before the second resumes the coroutine.
 Control: the request is served while the server is dormant, and by an armed server whose first thread stays.
-Expected failure: the read fails with `EFAULT`, and the client is dropped.
+Before the fix: the read fails with `EFAULT`, and the client is dropped.
 """
 
 import subprocess
@@ -11,7 +11,7 @@ from rig.fleet import LabFleet
 from rig.names import signatures
 from rig.program import WORK, wait_for
 from rig.servers import MAIN, Server, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 LIBRARY = """
 #include <sys/socket.h>
@@ -49,7 +49,7 @@ int main(int count, char **words) {
 SERVE = MAIN.replace("main", "serve").replace("read(client, request, sizeof request", "recv(client, request, 99, 0")
 
 
-@open_bug("undo-451")
+@fixed_bug("undo-451")
 def case():
     (WORK / "tasks.c").write_text(LIBRARY)
     subprocess.run(["clang-19", "-shared", "-fPIC", "tasks.c", "-o", "tasks.so"], cwd=WORK, check=True)

@@ -2,7 +2,7 @@
 
 Trigger: an attack comes while another client's coroutine waits in `recv`. Another reads a file before its fault.
 Control: the record is intact after an attack that comes alone, and the worker goes on.
-Expected failure: the record becomes zeros, and the attack that reads a file ends the worker.
+Before the fix: the record becomes zeros, and the attack that reads a file ends the worker.
 """
 
 import socket
@@ -11,7 +11,7 @@ import subprocess
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK, wait_for
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 LIBRARY = """
 #include <errno.h>
@@ -70,7 +70,7 @@ def record(server, count):
     return wait_for(lambda: server.process.said().split("record: ")[count:])[0].split("\n")[0]
 
 
-@open_bug("undo-405")
+@fixed_bug("undo-405")
 def case():
     (WORK / "tasks.c").write_text(LIBRARY)
     subprocess.run(["clang-19", "-shared", "-fPIC", "tasks.c", "-o", "tasks.so"], cwd=WORK, check=True)

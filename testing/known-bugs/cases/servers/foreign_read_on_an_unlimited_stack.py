@@ -2,7 +2,7 @@
 
 Trigger: the stack has no limit, as after `ulimit -s unlimited`, and an update on the first thread is rewound.
 Control: the record is intact if the stack has a limit.
-Expected failure: the record begins with zeros.
+Before the fix: the record begins with zeros.
 """
 
 import subprocess
@@ -11,7 +11,7 @@ from rig.fleet import LabFleet
 from rig.names import signatures
 from rig.program import WORK, wait_for
 from rig.servers import MAIN, Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 LIBRARY = """
 #define _GNU_SOURCE
@@ -36,7 +36,7 @@ def keeps_record(host, folder, stack):
     return server.serves(b"G")
 
 
-@open_bug("undo-450")
+@fixed_bug("undo-450")
 def case():
     (WORK / "shim.c").write_text(LIBRARY)
     subprocess.run(["clang-19", "-shared", "-fPIC", "shim.c", "-o", "shim.so"], cwd=WORK, check=True)
