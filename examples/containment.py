@@ -25,7 +25,7 @@ LINGER_S = 0.2
 # Variants of each bug that the detector sees, and how long the fleet gets for the last of its signatures.
 DETECTED_VARIANTS = 20
 SETTLE_S = 3
-OUTCOMES = ["blocked", "rewound", "recovered", "quarantined", "worker_ended", "undecided"]
+OUTCOMES = ["blocked", "rewound", "recovered", "ran_on", "worker_ended", "undecided"]
 
 
 def variants(example: Protected, bug: str, purpose: str, count: int, prefix: bytes = b"") -> list[list[bytes]]:
@@ -74,7 +74,7 @@ def measure(example: Protected, api: str, bug: str, prefix: bytes) -> bool:
     print(json.dumps({"bug": bug, "prefix": prefix.decode(), "attacks": count, "deaths": server.starts - 1,
                       **{key: tally[key] for key in ("right", "wrong", "lost")},
                       **{key: faults[key] for key in OUTCOMES}}), flush=True)
-    return faults["blocked"] > 0 and server.starts == 1 and tally["right"] == tally.total()
+    return faults["blocked"] + faults["ran_on"] > 0 and server.starts == 1 and tally["right"] == tally.total()
 
 
 def run(example: Protected) -> bool:

@@ -66,7 +66,7 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
         if armed_at:
             return armed_at - began
         faults = outcomes(detector.api) - counted
-        if faults["undecided"] or faults["stopped_by_detector"] or not faults:
+        if faults["undecided"] or faults["stopped_by_detector"] or faults["ran_on_at_detector"] or not faults:
             break
         blocked = 0 if faults["short_read"] else blocked + 1
         if blocked == BLOCKED_ATTACKS_MAX:
@@ -89,7 +89,7 @@ def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: st
         time.sleep(COUNTED_WITHIN_S)
         for server, variant, counted in sent:
             faults = outcomes(server.api) - counted
-            if not faults["blocked"] or faults["undecided"]:
+            if not faults["blocked"] + faults["ran_on"] or faults["undecided"]:
                 missed += 1
                 (example.work / f"missed-{bug}-{missed}").write_bytes(b"".join(variant))
     when = f"in {1000 * took:.0f} ms" if took else "before its attack"
@@ -100,7 +100,8 @@ def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: st
 
 def count_false_blocks(truth: Sanitized, targets: list[Guarded]) -> int:
     def stopped() -> int:
-        return sum(outcomes(server.api)[how] for server in targets for how in ("blocked", "stopped_by_detector"))
+        stops = "blocked", "stopped_by_detector", "ran_on", "ran_on_at_detector"
+        return sum(outcomes(server.api)[how] for server in targets for how in stops)
 
     example, before = truth.example, stopped()
     for messages in itertools.islice(truth.legitimate(), example.options.legitimate):

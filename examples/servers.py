@@ -177,7 +177,7 @@ class Guarded(Server):
         [data] = (it["data"] for it in driver.lab_hosts(self.example.work / "fleet") if it["api"] == self.api)
         lines = Path(data).with_name("agent.log").read_text().split("\n")[:-1]
         records = (json.loads(line) for line in lines if line.startswith("{"))
-        return [it["bug"] for it in records if it.get("event") in ("block", "undecided")]
+        return [it["bug"] for it in records if it.get("event") in ("block", "ran_on", "undecided")]
 
 
 def end(process: subprocess.Popen[bytes]) -> None:

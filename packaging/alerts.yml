@@ -53,6 +53,10 @@ groups:
         expr: increase(cordon_server_faults_total{outcome="worker_ended"}[10m]) > 0
         labels: { severity: ticket }
         annotations: { summary: "A process of {{ $labels.service }} on {{ $labels.instance }} was ended to stop an attack" }
+      - alert: CordonAttackRanOn
+        expr: increase(cordon_server_faults_total{outcome="ran_on"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "An attack on {{ $labels.service }} on {{ $labels.instance }} ran on without its fault, and may have been carried out" }
       - alert: CordonRefusingUnchecked
         expr: >
           sum by (service) (rate(cordon_checks_total{verdict="unchecked_block"}[5m]))

@@ -990,3 +990,9 @@ No second reader has checked these.
 | Change | Verdict |
 |---|---|
 | `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | Awaits a second reader |
+## Changes to containment's tests after 0.3.0
+
+| Change | Verdict |
+|---|---|
+| Five tests in `enlarging.rs` and `rewinding.rs` expect `RanOn`, not `Rewound`, for an enlarged block or a failed allocation. `attack_counts_once.py` and the examples' drivers count `ran_on` with `blocked`, as they did under one name | Awaiting a second reader |
+| The sidecar's puppet says that each stop was contained, since a stop is counted only then | Awaiting a second reader |

@@ -90,11 +90,12 @@ impl Hello {
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Outcome {
-    /// A signature stopped it. One of the next four says how it was then contained.
+    /// A signature stopped the access. One of the next four says how it was then contained.
     Blocked,
     Rewound,
     Recovered,
-    Quarantined,
+    /// The request went on, and may have been carried out. A server counts this just before the stop.
+    RanOn,
     WorkerEnded,
     /// It had no signature, and a detector stopped it by itself.
     StoppedByDetector,
@@ -104,6 +105,12 @@ pub enum Outcome {
     ShortRead,
     /// It went ahead, because it had no signature in time.
     Undecided,
+}
+
+impl Outcome {
+    pub fn is_stop(self) -> bool {
+        matches!(self, Self::Blocked | Self::StoppedByDetector)
+    }
 }
 
 /// How many more times a fault has had this outcome.

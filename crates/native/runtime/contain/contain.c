@@ -56,6 +56,7 @@ static void drop_owner(void) {
     const bool may_have_gone_on = undo->has_awaited_owner || (undo->owned_by_loop && !undo->owner_awaits_reply);
     if (may_have_gone_on && undo->verdict == UNJUDGED) undo->verdict = SUSPECTED;
     if (undo->owned && undo->verdict != UNJUDGED) cordon_serving.is_redone = true;
+    cordon_serving.runs_on = true;
     cordon_drop_owner();
 }
 
@@ -67,13 +68,13 @@ static const char *unowned_freed_block(const struct cordon_fault *fault) {
 }
 
 bool cordon_continues_attack(const struct cordon_fault *fault) {
-    if (cordon_serving.is_redone) return true;
+    if (cordon_serving.is_redone || cordon_serving.runs_on) return true;
     return cordon_is_serving_dropped() || (passed_block && passed_block == unowned_freed_block(fault));
 }
 
 /* The access touches memory that nothing else uses. What it reads there must not reach the client. */
 static void let_pass(const struct cordon_fault *fault) {
-    cordon_live_contained(fault, CORDON_QUARANTINED);
+    cordon_live_contained(fault, CORDON_RAN_ON);
     passed_block = unowned_freed_block(fault);
     drop_owner();
 }
@@ -99,7 +100,7 @@ static void try_enlarging_object(const struct cordon_fault *fault) {
     if (undo->checkpoint.kind == AT_REPLY && cordon_undo_has_stored_to(cordon_is_shared_memory)) return;
     size_t bytes = 4 * undo->enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
     if (bytes > ENLARGEMENT_BYTES_MAX || !cordon_prepare_rewind()) return;
-    cordon_live_contained(fault, CORDON_REWOUND);
+    cordon_live_contained(fault, CORDON_RAN_ON);
     drop_owner();
     uint64_t earlier = undo->enlargement.earlier_origins;
     if (undo->enlargement.bytes && undo->enlargement.origin != fault->object) earlier |= origin_bit(undo->enlargement.origin);
@@ -127,7 +128,8 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
     /* The allocation may belong to acknowledged work, which would outlast this process. */
     if (undo->checkpoint.kind != AT_READ && cordon_undo_has_stored_to(cordon_is_shared_memory)) return try_withdrawing_refusals();
     if (!cordon_prepare_rewind()) return;
-    cordon_live_contained(fault, CORDON_REWOUND);
+    /* Nothing makes the program give up the request. */
+    cordon_live_contained(fault, CORDON_RAN_ON);
     drop_owner();
     recovering = *fault;
     undo->refusals[undo->enlargement.refusal_count++] = undo->latest_allocation;

@@ -80,6 +80,7 @@ struct serving {
     bool has_peeked; /* That input is still queued. */
     bool is_dropped; /* It has tripped a fault, but its handler runs on. */
     bool is_redone;  /* It has tripped a fault, and has been run again. */
+    bool runs_on;    /* The present work has tripped a fault, whether or not its client is known. */
     socklen_t sender_bytes;
     struct sockaddr_storage sender; /* Only for a datagram. */
 };

@@ -40,7 +40,7 @@ static void serve(int descriptor, const struct descriptor *entry) {
     cordon_serving.descriptor = descriptor;
     cordon_serving.connection = entry->connection;
     cordon_serving.has_peeked = false;
-    cordon_serving.is_dropped = cordon_serving.is_redone = false;
+    cordon_serving.is_dropped = cordon_serving.is_redone = cordon_serving.runs_on = false;
 }
 
 static void note_peek(int descriptor, const struct descriptor *entry, const struct iovec *parts, ssize_t length) {

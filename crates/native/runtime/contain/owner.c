@@ -31,7 +31,9 @@ void cordon_end_handler(void) {
 /* A repeated run may pass the ends of other requests on its way to the one that had the fault. */
 void cordon_end_request(void) {
     cordon_undo.has_refused = false;
-    if (!cordon_undo.enlargement.bytes && !cordon_undo.pauses) cordon_end_loans();
+    if (cordon_undo.enlargement.bytes || cordon_undo.pauses) return;
+    cordon_serving.runs_on = false;
+    cordon_end_loans();
 }
 
 /* A child may go on with the request, or become a helper for every client. */
@@ -169,6 +171,8 @@ void cordon_note_output(int descriptor) {
     cordon_note_message(descriptor);
     undo->has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
     if (undo->pauses) return;
+    /* A worker may find its next job with no call that shows it. */
+    if (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)) cordon_serving.runs_on = false;
     if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
     if (undo->owner != descriptor) return;
     if (undo->owner_awaits_reply) cordon_note_job_done();

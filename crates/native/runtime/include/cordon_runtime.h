@@ -136,7 +136,7 @@ bool cordon_tolerates(const struct cordon_fault *fault);
 enum cordon_containment {
     CORDON_REWOUND = 1,     /* The request was undone, and its connection or datagram dropped. */
     CORDON_RECOVERED = 2,   /* The server's own hook cleaned up. */
-    CORDON_QUARANTINED = 3, /* The access went to a freed block that nothing else will use. */
+    CORDON_RAN_ON = 3,      /* The fault was made harmless, and the request may have been carried out. */
     CORDON_WORKER_ENDED = 4,
 };
 

@@ -58,12 +58,14 @@ bool cordon_tolerates(const struct cordon_fault *fault) {
 /* A stopped request may run on or run again, and trip more faults. It counts as one attack, under its first. */
 static __thread struct cordon_fault first_stopped;
 static __thread bool is_counted, is_contained;
-/* A stop whose client is not yet known is counted once it is contained, since a search may find out who sent it. */
-static __thread bool is_count_due;
+/* A stop is counted once it is contained. Only then is it known whether the request was blocked or runs on, and a search
+ * may have found out who sent it. */
+static __thread bool is_count_due, has_client;
 static __thread enum cordon_outcome due_outcome;
+static __thread struct sockaddr_storage client;
 
 static void count_stop(void) {
-    if (is_count_due) cordon_count(&first_stopped, due_outcome);
+    if (is_count_due) cordon_count(&first_stopped, due_outcome, has_client ? &client : NULL);
     is_count_due = false;
 }
 
@@ -76,9 +78,10 @@ static enum cordon_decision conclude(const struct cordon_fault *fault, enum cord
         is_contained = false;
         is_count_due = true;
         due_outcome = outcome;
-        if (cordon_current_client(&(struct sockaddr_storage){0})) count_stop();
+        client = (struct sockaddr_storage){0};
+        has_client = cordon_current_client(&client);
     }
-    if (!stops) cordon_count(fault, outcome);
+    if (!stops) cordon_count(fault, outcome, NULL);
     return stops ? CORDON_STOP : CORDON_PROCEED;
 }
 
@@ -111,8 +114,11 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
 }
 
 void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how) {
-    count_stop();
+    if (is_count_due && !has_client) has_client = cordon_current_client(&client);
     if (!cordon_mailbox || (is_counted && is_contained && how != CORDON_WORKER_ENDED)) return;
     is_contained = true;
-    cordon_count(is_counted ? &first_stopped : fault, (enum cordon_outcome)how);
+    /* The agent calls a stop blocked unless it has already heard that the request runs on. */
+    if (how != CORDON_RAN_ON) count_stop();
+    cordon_count(is_counted ? &first_stopped : fault, (enum cordon_outcome)how, NULL);
+    count_stop();
 }

@@ -16,8 +16,8 @@ extern struct cordon_mailbox *cordon_mailbox;
 /* Whether the rules make this process a detector. One that could not get the sidecar's mailbox can report nothing. */
 bool cordon_is_detector(const struct cordon_rules *rules);
 
-/* Counts an outcome of the fault, for the agent's log and metrics. */
-void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome);
+/* Counts an outcome of the fault, for the agent's log and metrics. `client` is null unless a stopped request's is certain. */
+void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome, const struct sockaddr_storage *client);
 /* Hands the fault and the recent input to the sidecar, unless that was done a moment ago. */
 void cordon_report(const struct cordon_fault *fault);
 /* Waits until the table is past `generation`. Returns false if the fault's one hold is over. */

@@ -93,19 +93,17 @@ static struct cordon_stop *note_stop(uint32_t stamp, uint32_t count, const struc
 
 /* The sidecar reads the counts each second. It is woken for the first of each kind, and for each stopped attack
  * short of a flood, which thus gets a record with its own time and client. */
-void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome) {
+void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome, const struct sockaddr_storage *client) {
     struct cordon_tally *tally = tally_of(fault);
     if (!tally) return;
-    struct sockaddr_storage client = {0};
     bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
-    bool has_client = is_stopped && cordon_current_client(&client);
     /* The outcomes between those two only say how a stop was contained. */
-    if (is_stopped || outcome > CORDON_STOPPED_BY_DETECTOR) note_only_client(tally, has_client ? &client : NULL);
+    if (is_stopped || outcome > CORDON_STOPPED_BY_DETECTOR) note_only_client(tally, client);
     uint32_t stamp = (uint32_t)(tally - cordon_mailbox->tallies + 1) << 4 | outcome, count;
     /* The sidecar may read the count at once, so the client comes first. A thread that loses a race takes that back. */
     for (;;) {
         count = tally->counts[outcome] + 1;
-        struct cordon_stop *stop = has_client ? note_stop(stamp, count, &client) : NULL;
+        struct cordon_stop *stop = client ? note_stop(stamp, count, client) : NULL;
         if (atomic_compare_exchange_strong(&tally->counts[outcome], &(uint32_t){count - 1}, count)) break;
         if (stop) atomic_compare_exchange_strong(&stop->last, &(uint32_t){count}, count - 1);
     }

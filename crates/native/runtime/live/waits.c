@@ -6,11 +6,12 @@
 #include <sys/epoll.h>
 #include <sys/select.h>
 
+#include "../contain/descriptors.h"
 #include "../contain/next.h"
 #include "../contain/undo.h"
 #include "waits.h"
 
-#define WAIT(call) (cordon_undo.has_waited = true, THEN_POLL(call))
+#define WAIT(call) (cordon_undo.has_waited = true, cordon_serving.runs_on = false, THEN_POLL(call))
 
 WRAPPER int poll(struct pollfd *watched, nfds_t count, int timeout) {
     return WAIT(NEXT(poll)(watched, count, timeout));

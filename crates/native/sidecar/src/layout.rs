@@ -209,7 +209,7 @@ mod tests {
             ("CORDON_BLOCKED", Outcome::Blocked as usize),
             ("CORDON_REWOUND", Outcome::Rewound as usize),
             ("CORDON_RECOVERED", Outcome::Recovered as usize),
-            ("CORDON_QUARANTINED", Outcome::Quarantined as usize),
+            ("CORDON_RAN_ON", Outcome::RanOn as usize),
             ("CORDON_WORKER_ENDED", Outcome::WorkerEnded as usize),
             ("CORDON_STOPPED_BY_DETECTOR", Outcome::StoppedByDetector as usize),
             ("CORDON_OBSERVED", Outcome::Observed as usize),

@@ -149,9 +149,13 @@ impl Mailbox {
         let tallies = self.shared.tallies.iter().zip(&self.told.0).enumerate();
         let used = tallies.filter(|(_, (tally, _))| tally.has_fault.load(SeqCst) != 0);
         used.flat_map(move |(index, (tally, told))| {
-            tally.counts.iter().zip(told).enumerate().flat_map(move |(outcome, (count, told))| {
-                let outcome = Outcome::from_repr(outcome).expect("there is a count for each");
-                let count = count.load(SeqCst);
+            // The stops are read first, so that none is told before the news that its request ran on.
+            let all = (0..).map_while(Outcome::from_repr);
+            let (stops, others) =
+                (all.clone().filter(|it| it.is_stop()), all.filter(|it| !it.is_stop()));
+            stops.chain(others).flat_map(move |outcome| {
+                let (count, told) =
+                    (tally.counts[outcome as usize].load(SeqCst), &told[outcome as usize]);
                 let shares =
                     self.clients(index, outcome, count, count.wrapping_sub(told.load(SeqCst)));
                 shares.into_iter().filter_map(move |(client, times)| {
@@ -170,10 +174,9 @@ impl Mailbox {
         count: u32,
         times: u32,
     ) -> Vec<(Option<SocketAddr>, u32)> {
-        let is_stop = matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector);
         let mut shares: Vec<(Option<SocketAddr>, u32)> = Vec::new();
         let mut unnamed = times;
-        if is_stop && times > 0 {
+        if outcome.is_stop() && times > 0 {
             let mut runs = self.runs((tally as u32 + 1) << 4 | outcome as u32);
             runs.extend(
                 client(&self.shared.tallies[tally].client.get()).map(|it| (count, count, it)),

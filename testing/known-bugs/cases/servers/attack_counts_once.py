@@ -32,7 +32,7 @@ ATTACKS = {"work": b"WORK now", "do_NAME": b"NAME " + b"x" * 60}
 
 def counted(host, function, since_us):
     """The rig's own checks of the attacks are blocked and logged too, before the server starts."""
-    lines = re.findall(rf'"event":"block".*"function":"{function}".*"count":(\d+),"at_us":(\d+)', host.said())
+    lines = re.findall(rf'"(?:block|ran_on)".*"function":"{function}".*"count":(\d+),"at_us":(\d+)', host.said())
     return sum(int(count) for count, at_us in lines if int(at_us) >= since_us)
 
 

@@ -177,7 +177,9 @@ impl Metrics {
         }
         registry.register("signature_blocks", "Requests that a signature blocked", by_signature);
         // Prometheus would miss a first ended worker, if the series began with it.
-        services.iter().for_each(|(name, _)| self.on_server_fault(name, "worker_ended", 0));
+        for outcome in ["worker_ended", "ran_on"] {
+            services.iter().for_each(|(name, _)| self.on_server_fault(name, outcome, 0));
+        }
         register_protocol(&mut registry, status, member);
         register_servers(&mut registry, services, census);
         let mut text = String::new();

@@ -38,9 +38,73 @@ pub(super) struct CountLog {
     /// The faults that one server lets go ahead, and that have had their line. Ordinary requests may trip
     /// them all day, so only the metrics count the later ones.
     logged: BTreeSet<(BugName, Outcome)>,
+    /// How many requests have run on whose stops have yet to be told.
+    running_on: BTreeMap<BugName, u32>,
+}
+
+/// A server's count, or the part of a count of stops that was blocked, or that ran on.
+#[derive(Clone, Copy)]
+pub(super) struct Share {
+    count: Count,
+    has_run_on: bool,
+}
+
+impl Share {
+    fn metric_label(self) -> &'static str {
+        match (self.count.outcome, self.has_run_on) {
+            (Outcome::Blocked, true) => "ran_on",
+            (Outcome::StoppedByDetector, true) => "ran_on_at_detector",
+            (outcome, _) => outcome.into(),
+        }
+    }
+
+    /// The event and the message of its log line.
+    fn line(self) -> Option<(&'static str, &'static str)> {
+        Some(match self.count.outcome {
+            Outcome::Blocked if self.has_run_on => {
+                ("ran_on", "stopped a fault, but its request ran on")
+            }
+            Outcome::StoppedByDetector if self.has_run_on => {
+                ("ran_on", "a detector stopped a write with no signature, but its request ran on")
+            }
+            Outcome::Blocked => ("block", "blocked a request"),
+            Outcome::StoppedByDetector => ("block", "a detector stopped a write with no signature"),
+            Outcome::Observed => ("observed", "would have blocked a request"),
+            Outcome::WorkerEnded => ("worker_ended", "ended a worker to stop a fault"),
+            Outcome::ShortRead => ("short_read", "a read of a few bytes outside went ahead"),
+            Outcome::Undecided => ("undecided", "a fault with no signature went ahead"),
+            Outcome::Rewound | Outcome::Recovered | Outcome::RanOn => return None,
+        })
+    }
 }
 
 impl CountLog {
+    /// Parts the stops whose requests ran on from those that were blocked.
+    fn share_out(&mut self, counts: &[Count]) -> Vec<Share> {
+        for count in counts.iter().filter(|it| it.outcome == Outcome::RanOn) {
+            let waiting = self.running_on.entry(count.fault.name).or_default();
+            *waiting = waiting.saturating_add(count.times);
+        }
+        let mut shares = Vec::new();
+        for &count in counts.iter().filter(|it| it.outcome != Outcome::RanOn) {
+            let mut ran_on = 0;
+            if count.outcome.is_stop()
+                && let Some(waiting) = self.running_on.get_mut(&count.fault.name)
+            {
+                ran_on = count.times.min(*waiting);
+                *waiting -= ran_on;
+            }
+            let parts = [(count.times - ran_on, false), (ran_on, true)].into_iter();
+            let share = |(times, has_run_on)| Share { count: Count { times, ..count }, has_run_on };
+            shares.extend(parts.filter(|it| it.0 > 0).map(share));
+        }
+        self.running_on.retain(|_, waiting| *waiting > 0);
+        while self.running_on.len() > COUNTS_MAX {
+            self.running_on.pop_last();
+        }
+        shares
+    }
+
     pub fn record(
         &mut self,
         agent: &Agent,
@@ -49,51 +113,47 @@ impl CountLog {
         counts: &[Count],
     ) {
         let (awaits_log, mut table) = (awaits_log(agent, group), None);
-        for count @ &Count { fault, outcome, times, .. } in counts.iter().take(COUNTS_MAX) {
-            agent.metrics.on_server_fault(
-                agent.label(&group.service),
-                outcome.into(),
-                times.into(),
-            );
-            let bug = if awaits_log { fault.name } else { tally(agent, group, &mut table, count) };
-            let (event, message) = match outcome {
-                Outcome::Blocked => ("block", "blocked a request"),
-                Outcome::StoppedByDetector => {
-                    ("block", "a detector stopped a write with no signature")
-                }
-                Outcome::Observed => ("observed", "would have blocked a request"),
-                Outcome::WorkerEnded => ("worker_ended", "ended a worker to stop a fault"),
-                Outcome::ShortRead => ("short_read", "a read of a few bytes outside went ahead"),
-                Outcome::Undecided => ("undecided", "a fault with no signature went ahead"),
-                Outcome::Rewound | Outcome::Recovered | Outcome::Quarantined => continue,
-            };
+        let (counts, service) = (&counts[..counts.len().min(COUNTS_MAX)], &group.service);
+        for share @ Share { count: Count { fault, outcome, times, .. }, .. } in
+            self.share_out(counts)
+        {
+            agent.metrics.on_server_fault(agent.label(service), share.metric_label(), times.into());
+            let bug = if awaits_log { fault.name } else { tally(agent, group, &mut table, share) };
+            let Some(line) = share.line() else { continue };
             let key = (fault.name, outcome);
             let is_once = matches!(outcome, Outcome::ShortRead | Outcome::Undecided);
             let has_line = (!is_once || !self.logged.contains(&key))
                 && group.spend_line(agent, outcome == Outcome::WorkerEnded);
-            let is_stop = matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector);
-            if is_stop && awaits_log {
+            if outcome.is_stop() && awaits_log {
                 let mut early = lock_mutex(&agent.servers.early_stops);
                 if early.len() < STOPS_KEPT_MAX {
-                    early.push((group.clone(), server, *count));
+                    early.push((group.clone(), server, share));
                 }
-            } else if is_stop {
-                keep_stop(agent, group, has_line.then_some(server), bug, count);
+            } else if outcome.is_stop() {
+                keep_stop(agent, group, has_line.then_some(server), bug, share);
             }
             if has_line {
                 self.logged.extend(
                     (is_once && self.logged.len() < SERVER_NAMES_LOGGED_MAX).then_some(key),
                 );
-                write_line(agent, (group, server.1), (event, message), bug, count);
+                write_line(agent, (group, server.1), line, bug, &share.count);
             }
         }
         // A message may list a containment before the stop that it follows.
-        for &Count { fault, outcome, .. } in counts.iter().take(COUNTS_MAX) {
-            if let Some(how) = containment(outcome) {
-                let mut stops = lock_mutex(&agent.servers.stops);
-                stops.contain(agent.started.elapsed(), (server.0, fault.name), how);
-                agent.servers.stops_changed.notify_one();
+        for &Count { fault, outcome, .. } in counts {
+            let Some(how) = containment(outcome) else { continue };
+            let (now, origin) = (agent.started.elapsed(), (server.0, fault.name));
+            let mut stops = lock_mutex(&agent.servers.stops);
+            if how != Containment::RanOn {
+                stops.contain(now, origin, how);
+            } else if stops.awaits_containment(now, origin)
+                && let Some(times) = self.running_on.remove(&fault.name)
+            {
+                // A server that 0.3.0 compiled counts its stop first, which may then be told by itself.
+                stops.contain(now, origin, how);
+                agent.metrics.on_server_fault(agent.label(service), "ran_on", times.into());
             }
+            agent.servers.stops_changed.notify_one();
         }
     }
 }
@@ -107,17 +167,17 @@ fn awaits_log(agent: &Agent, group: &Group) -> bool {
 pub(super) fn record_early(agent: &Agent) {
     let mut early = lock_mutex(&agent.servers.early_stops);
     let (is_ready, mut tables) = (agent.standing().not_ready.is_none(), BTreeMap::new());
-    for (group, server, count) in
+    for (group, server, share) in
         early.extract_if(.., |it| is_ready || agent.program(&it.0.service).is_some())
     {
-        let bug = tally(agent, &group, tables.entry(group.service.clone()).or_default(), &count);
-        keep_stop(agent, &group, Some(server), bug, &count);
+        let bug = tally(agent, &group, tables.entry(group.service.clone()).or_default(), share);
+        keep_stop(agent, &group, Some(server), bug, share);
     }
 }
 
 /// Adds the count to its signature's tally. Returns the name of that signature, or else the fault's own.
-fn tally(agent: &Agent, group: &Group, table: &mut Option<Table>, count: &Count) -> BugName {
-    let &Count { fault, outcome, times, .. } = count;
+fn tally(agent: &Agent, group: &Group, table: &mut Option<Table>, share: Share) -> BugName {
+    let Count { fault, outcome, times, .. } = share.count;
     if !matches!(outcome, Outcome::Blocked | Outcome::Observed) {
         return fault.name;
     }
@@ -126,6 +186,7 @@ fn tally(agent: &Agent, group: &Group, table: &mut Option<Table>, count: &Count)
     let name = covering.min_by_key(|&name| name != fault.name);
     if let Some(signature) = name.and_then(|name| signature_of(agent, group, name)) {
         agent.event_log.tally(signature, |tally| match outcome {
+            Outcome::Blocked if share.has_run_on => {}
             Outcome::Blocked => tally.blocks += u64::from(times),
             _ => tally.observed += u64::from(times),
         });
@@ -137,7 +198,7 @@ fn containment(outcome: Outcome) -> Option<Containment> {
     match outcome {
         Outcome::Rewound => Some(Containment::Rewound),
         Outcome::Recovered => Some(Containment::Recovered),
-        Outcome::Quarantined => Some(Containment::Quarantined),
+        Outcome::RanOn => Some(Containment::RanOn),
         Outcome::WorkerEnded => Some(Containment::WorkerEnded),
         _ => None,
     }
@@ -149,17 +210,22 @@ fn keep_stop(
     group: &Group,
     server: Option<(u64, Identity)>,
     bug: BugName,
-    count: &Count,
+    Share { count, has_run_on }: Share,
 ) {
     let Some(signature) = signature_of(agent, group, bug) else { return };
+    let (by_detector, contained) =
+        (count.outcome == Outcome::StoppedByDetector, has_run_on.then_some(Containment::RanOn));
+    let (client, fault, function, source) = Default::default();
+    let bare = StopDetail { signature, by_detector, client, contained, fault, function, source };
     let detail = server.map(|(_, program)| {
         let cut = |text: String| text[..text.floor_char_boundary(Stop::TEXT_BYTES_MAX)].to_owned();
         let [fault, function, source] =
             describe(agent, (group, program), &count.fault).map(|it| it.map(cut));
-        let by_detector = count.outcome == Outcome::StoppedByDetector;
         let client = count.client.map(|it| it.ip().to_canonical());
-        StopDetail { signature, by_detector, client, contained: None, fault, function, source }
+        StopDetail { client, fault, function, source, ..bare }
     });
+    // A record with no details would say that the flood was blocked.
+    let detail = detail.or(has_run_on.then_some(bare));
     let stop =
         Stop { at_us: wall_clock_us(), service: signature.build, count: count.times, detail };
     let origin = server.map(|server| (server.0, count.fault.name));

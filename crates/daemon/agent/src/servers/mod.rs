@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex};
 use cordon_ledger::{BuildId, RateLimiter, Time};
 use cordon_native::Table;
 use cordon_native::identity::Identity;
-use cordon_native::link::{Armed, Count, Detect, tables_path, unsaved_path};
+use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, oneshot, watch};
@@ -74,7 +74,7 @@ struct Group {
 }
 
 /// A stopped attack, with its server's group, number and program.
-type EarlyStop = (Arc<Group>, (u64, Identity), Count);
+type EarlyStop = (Arc<Group>, (u64, Identity), counts::Share);
 
 pub(crate) struct Servers {
     /// The name for log lines. It is kept here so that no server waits for the protocol's lock.

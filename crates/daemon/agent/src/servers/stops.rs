@@ -128,9 +128,12 @@ impl Stops {
         })
     }
 
-    /// A record with no `origin` is of a flood, and joins any such record of its service that is open.
+    /// A record with no `origin` is of a flood, and joins any like record that is open.
     pub(super) fn add(&mut self, now: Time, origin: Option<Origin>, stop: Stop) {
-        let sums_up = |it: &&mut Kept| it.origin.is_none() && it.stop.service == stop.service;
+        let sums_up = |it: &&mut Kept| {
+            it.origin.is_none()
+                && (it.stop.service, &it.stop.detail) == (stop.service, &stop.detail)
+        };
         if origin.is_none()
             && let Some(summary) = self.open(now).find(sums_up)
         {
@@ -151,6 +154,11 @@ impl Stops {
                 detail.contained = detail.contained.max(Some(how));
             }
         }
+    }
+
+    pub(super) fn awaits_containment(&mut self, now: Time, origin: Origin) -> bool {
+        let newest = self.open(now).find(|it| it.origin == Some(origin));
+        newest.and_then(|it| it.stop.detail.as_ref()).is_some_and(|it| it.contained.is_none())
     }
 
     /// The open records, newest first.

@@ -105,7 +105,7 @@ fn the_last_datagram_of_a_batch_is_answered_if_another_attacks() {
         socket.send(request.as_bytes()).unwrap();
         socket
     });
-    assert_eq!(server.contained(), How::Quarantined);
+    assert_eq!(server.contained(), How::RanOn);
     assert_eq!(sockets[3].recv(&mut [0; 8]).unwrap(), 2);
 }
 

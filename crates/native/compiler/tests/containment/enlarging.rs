@@ -17,14 +17,14 @@ static BLOCKS: LazyLock<PathBuf> =
 #[test]
 fn one_request_can_have_two_blocks_enlarged() {
     let mut server = Server::start(&BLOCKS, &[]);
-    assert_eq!(server.attack("two"), (String::new(), How::Rewound));
-    assert_eq!((server.contained(), server.connect().ask("hello")), (How::Rewound, "ok".into()));
+    assert_eq!(server.attack("two"), (String::new(), How::RanOn));
+    assert_eq!((server.contained(), server.connect().ask("hello")), (How::RanOn, "ok".into()));
 }
 
 #[test]
 fn a_site_that_allocates_many_blocks_gets_at_most_32_mb_more() {
     let mut server = Server::start(&BLOCKS, &[]);
-    assert_eq!((server.attack("many").1, server.line()), (How::Rewound, "31".into()));
+    assert_eq!((server.attack("many").1, server.line()), (How::RanOn, "31".into()));
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn a_freed_block_does_not_lead_to_memory_that_someone_else_has_been_given() {
     let mut server = Server::start(&BLOCKS, &[]);
     for requests in [&["forget"][..], &["name the fault", "forget", "churn"]] {
         requests.iter().for_each(|request| assert_eq!(server.connect().ask(request), "ok"));
-        assert_eq!(server.attack("use"), (String::new(), How::Quarantined));
+        assert_eq!(server.attack("use"), (String::new(), How::RanOn));
         assert_eq!(server.connect().ask("hello"), "ok");
     }
 }
@@ -43,11 +43,11 @@ fn a_block_whose_bytes_are_gone_may_be_read_only_to_free_it() {
     server.connect().ask("forget");
     server.attack("use");
     server.connect().ask("name the fault");
-    for (attack, how) in [("discard", How::Quarantined), ("log in", How::WorkerEnded)] {
+    for (attack, how) in [("discard", How::RanOn), ("log in", How::WorkerEnded)] {
         server.connect().ask("forget");
         server.connect().ask("churn");
         assert_eq!(server.attack(attack).0, "");
-        if how == How::Quarantined {
+        if how == How::RanOn {
             assert_eq!(server.connect().ask("hello"), "ok");
         }
         while server.contained() != how {}
@@ -58,7 +58,7 @@ fn a_block_whose_bytes_are_gone_may_be_read_only_to_free_it() {
 fn a_fault_after_a_contained_one_is_reported_without_other_clients_input() {
     let mut server = Server::start(&BLOCKS, &[]);
     server.connect().ask("forget");
-    assert_eq!((server.attack("peek").1, server.line()), (How::Quarantined, "its own".into()));
+    assert_eq!((server.attack("peek").1, server.line()), (How::RanOn, "its own".into()));
     server.connect().ask("report");
     assert_eq!(server.line(), "everyone's");
 }
@@ -70,7 +70,7 @@ fn the_array_grows_for_one_call_and_its_client_is_dropped() {
         for way in ["c", "m", "f", "p"] {
             for length in [25, 8000] {
                 let request = format!("{way} {length}");
-                assert_eq!(server.attack(&request), (String::new(), How::Quarantined), "{request}");
+                assert_eq!(server.attack(&request), (String::new(), How::RanOn), "{request}");
                 assert_eq!(server.connect().ask(&format!("{way} 24")), "ok");
             }
         }
@@ -110,7 +110,7 @@ fn a_fortified_call_may_use_the_room() {
     let program = build("fortified", Language::C, &["arrays.c", "-O2", "-D_FORTIFY_SOURCE=2"]);
     let mut server = Server::start(&program, &[]);
     for request in ["m 60", "f 60"] {
-        assert_eq!(server.attack(request), (String::new(), How::Quarantined), "{request}");
+        assert_eq!(server.attack(request), (String::new(), How::RanOn), "{request}");
         assert_eq!(server.connect().ask("m 24"), "ok");
     }
 }

@@ -19,7 +19,7 @@ fn a_datagram_that_reads_a_freed_block_gets_no_reply_but_its_senders_next_does()
         server.port = server.line().parse().unwrap();
         let (socket, mut reply) = (server.datagrams(), [0; 32]);
         socket.send(b"show logic").unwrap();
-        assert_eq!(server.contained(), How::Quarantined);
+        assert_eq!(server.contained(), How::RanOn);
         socket.send(b"hello").unwrap();
         let length = socket.recv(&mut reply).unwrap();
         assert_eq!(str::from_utf8(&reply[..length]), Ok("ok\n"), "{call}");
@@ -56,26 +56,26 @@ fn counts_comparisons_and_pointers_in_a_freed_block_still_work() {
 #[test]
 fn a_job_that_reads_a_freed_block_and_sends_nothing_costs_the_next_jobs_client_nothing() {
     let mut server = Server::start(&NOTES, &[]);
-    assert_eq!(server.attack("after a job"), ("ok\n".into(), How::Quarantined));
+    assert_eq!(server.attack("after a job"), ("ok\n".into(), How::RanOn));
 }
 
 #[test]
 fn a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone() {
     let mut server = Server::start(&NOTES, &[]);
-    assert_eq!(server.attack("free twice"), ("ok\n".into(), How::Quarantined));
+    assert_eq!(server.attack("free twice"), ("ok\n".into(), How::RanOn));
     assert_eq!(server.connect().ask("hello"), "ok");
 }
 
 #[test]
 fn a_second_clean_up_finds_a_freed_array_of_pointers_empty() {
     let mut server = Server::start(&NOTES, &[]);
-    assert_eq!(server.attack("empty twice"), ("ok\n".into(), How::Quarantined));
+    assert_eq!(server.attack("empty twice"), ("ok\n".into(), How::RanOn));
     assert_eq!(server.connect().ask("hello"), "ok");
 }
 
 #[test]
 fn a_copy_past_its_source_goes_ahead_only_if_that_can_grow() {
-    assert_eq!(Server::start(&NOTES, &[]).attack("cs 99"), ("8\n".into(), How::Quarantined));
+    assert_eq!(Server::start(&NOTES, &[]).attack("cs 99"), ("8\n".into(), How::RanOn));
     for request in ["ch 9", "ch 100000", "cs 100000", "ch 100001"] {
         assert_eq!(Server::start(&NOTES, &[]).attack(request), ENDED, "{request}");
     }
@@ -90,7 +90,7 @@ fn a_number_in_a_freed_block_does_not_show_in_a_quotient_or_a_length() {
 
 #[test]
 fn a_zero_that_a_freed_block_already_held_may_be_passed_on() {
-    assert_eq!(Server::start(&JOBS, &[]).attack("zero"), ("0\n".into(), How::Quarantined));
+    assert_eq!(Server::start(&JOBS, &[]).attack("zero"), ("0\n".into(), How::RanOn));
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn a_request_is_undone_while_it_holds_a_lock_that_processes_share() {
 
 #[test]
 fn once_that_lock_is_released_its_work_stands_and_an_aligned_array_grows() {
-    assert_eq!(outcome("a 24"), (How::Quarantined, "3".into()));
+    assert_eq!(outcome("a 24"), (How::RanOn, "3".into()));
 }
 
 #[test]
@@ -40,6 +40,6 @@ fn a_worker_survives_an_overrun_of_a_global_after_work_that_cannot_be_undone() {
     let mut server = Server::start(&DORMANT, &[]);
     assert_eq!(server.connect().ask("g 23"), "1");
     assert_eq!(server.attack("i 24").1, How::Rewound);
-    assert_eq!(server.attack("g 24"), (String::new(), How::Quarantined));
+    assert_eq!(server.attack("g 24"), (String::new(), How::RanOn));
     assert_eq!(server.connect().ask("g 23"), "3");
 }

@@ -163,28 +163,28 @@ fn the_worker_ends_when_nothing_else_is_safe() {
 #[test]
 fn with_no_read_to_go_back_to_the_overrun_block_is_enlarged() {
     let mut server = Server::ledger("loop");
-    assert_eq!(server.attack("save add overrun-new ok"), dropped(How::Rewound));
+    assert_eq!(server.attack("save add overrun-new ok"), dropped(How::RanOn));
     // In a later turn there is nobody to blame, so the request is served.
     assert_eq!(server.connect().ask("later overrun-far add ok"), "ok");
-    assert_eq!([server.contained(), server.contained()], [How::Rewound, How::Rewound]);
+    assert_eq!([server.contained(), server.contained()], [How::RanOn, How::RanOn]);
     assert_eq!(server.connect().state(), state(2));
 }
 
 #[test]
 fn a_repeated_run_gets_the_same_variable_arguments() {
     let mut server = Server::ledger("loop");
-    assert_eq!(server.attack("save overrun-formatted"), dropped(How::Rewound));
+    assert_eq!(server.attack("save overrun-formatted"), dropped(How::RanOn));
     assert!(server.connect().state().starts_with("total=7 "));
 }
 
 #[test]
 fn a_failed_allocation_is_the_last_chance() {
     let mut server = Server::ledger("loop");
-    assert_eq!(server.attack("add later allocate overrun ok"), dropped(How::Rewound));
+    assert_eq!(server.attack("add later allocate overrun ok"), dropped(How::RanOn));
     assert_eq!(server.connect().state(), state(1));
     for step in ["allocate-or-abort", "allocate-blindly"] {
         let mut server = Server::ledger("loop");
-        assert_eq!(server.attack(&format!("later {step} overrun ok")), dropped(How::Rewound));
+        assert_eq!(server.attack(&format!("later {step} overrun ok")), dropped(How::RanOn));
         assert_eq!((server.contained(), server.exit_code()), (How::WorkerEnded, ENDED), "{step}");
     }
 }
@@ -192,7 +192,7 @@ fn a_failed_allocation_is_the_last_chance() {
 #[test]
 fn with_no_read_to_go_back_to_a_quarantined_block_is_used() {
     let mut server = Server::ledger("loop");
-    assert_eq!(server.attack("add save stale ok"), dropped(How::Quarantined));
+    assert_eq!(server.attack("add save stale ok"), dropped(How::RanOn));
     assert_eq!(server.connect().state(), state(1));
 }
 

@@ -35,7 +35,7 @@ pub static CATALOGUE: LazyLock<PathBuf> =
 pub enum How {
     Rewound,
     Recovered,
-    Quarantined,
+    RanOn,
     WorkerEnded,
 }
 
@@ -112,7 +112,7 @@ impl Server {
         match self.line().as_str() {
             "1" => How::Rewound,
             "2" => How::Recovered,
-            "3" => How::Quarantined,
+            "3" => How::RanOn,
             "4" => How::WorkerEnded,
             other => panic!("the server printed {other}"),
         }

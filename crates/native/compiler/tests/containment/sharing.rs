@@ -84,7 +84,7 @@ fn a_client_that_gets_the_offenders_number_is_not_dropped() {
     let mut server = Server::start(&NEIGHBOURS, &["close-early"]);
     server.connect().ask("ok");
     let mut innocent = server.connect();
-    assert_eq!((server.contained(), server.line()), (How::Quarantined, "done".into()));
+    assert_eq!((server.contained(), server.line()), (How::RanOn, "done".into()));
     assert_eq!(innocent.ask("ok"), "ok");
 }
 

@@ -9,7 +9,7 @@ use crate::rig::{How, Server, build};
 
 static SPILLS: LazyLock<PathBuf> =
     LazyLock::new(|| build("spills", Language::C, &["spills.c", "-O2"]));
-const ABSORBED: (String, How) = (String::new(), How::Quarantined);
+const ABSORBED: (String, How) = (String::new(), How::RanOn);
 
 #[test]
 fn other_clients_may_read_what_an_attack_left_after_a_global_and_later_attacks_are_stopped() {
@@ -29,7 +29,7 @@ fn an_object_with_no_room_absorbs_only_what_fits_its_padding() {
         let mut server = Server::start(&SPILLS, &[]);
         assert_eq!(server.attack(&format!("{way} {}", padded - 1)), ABSORBED, "{way}");
         assert_eq!(server.connect().ask(&format!("{way} 24")), "2 0");
-        assert_ne!(server.attack(&format!("{way} {padded}")).1, How::Quarantined, "{way}");
+        assert_ne!(server.attack(&format!("{way} {padded}")).1, How::RanOn, "{way}");
     }
 }
 

@@ -13,7 +13,7 @@ const REWOUND: (String, How) = (String::new(), How::Rewound);
 
 fn signed() -> Server {
     let mut server = Server::start(&STRAYS, &[]);
-    assert_eq!(server.attack("n").1, How::Quarantined);
+    assert_eq!(server.attack("n").1, How::RanOn);
     server
 }
 

@@ -71,7 +71,8 @@ pub struct StopDetail {
 pub enum Containment {
     Rewound,
     Recovered,
-    Quarantined,
+    /// The fault was made harmless, but the request went on, and may have been carried out.
+    RanOn,
     WorkerEnded,
 }
 

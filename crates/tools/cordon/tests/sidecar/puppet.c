@@ -52,13 +52,23 @@ bool cordon_current_client(struct sockaddr_storage *address) {
     return true;
 }
 
+typedef void counter(const struct cordon_fault *fault, enum cordon_outcome outcome, const struct sockaddr_storage *from);
+counter count_outcome __asm__("__real_cordon_count"), count_verdict __asm__("__wrap_cordon_count");
+
+/* Nothing is really rewound, so each fault has one count. */
+void count_verdict(const struct cordon_fault *fault, enum cordon_outcome outcome, const struct sockaddr_storage *from) {
+    if ((int)outcome != CORDON_REWOUND) count_outcome(fault, outcome, from);
+}
+
 static const char *judge(const char *line) {
     struct cordon_fault fault = {0};
     if (sscanf(line, "judge %hhu %lu %lu %hhu %lu %hhu", &fault.kind, &fault.site, &fault.object, &fault.write,
                &fault.extent, &fault.far) != 6) {
         abort();
     }
-    return cordon_judge(&fault) == CORDON_STOP ? "stop" : "proceed";
+    if (cordon_judge(&fault) != CORDON_STOP) return "proceed";
+    cordon_live_contained(&fault, CORDON_REWOUND);
+    return "stop";
 }
 
 /* Goes on in a worker that has no descriptors, environment or files, and no privileges. */

@@ -24,7 +24,7 @@ fn puppet() -> &'static Path {
         let built = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let built = built.into_temp_path();
         let mut compile = Command::new("cc");
-        compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections", "-I"]);
+        compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections,--wrap=cordon_count", "-I"]);
         compile.arg(runtime.join("include")).arg(root.join("tests/sidecar/puppet.c"));
         let sources =
             ["inheritance.c", "judge.c", "mailbox.c", "relink.c", "table.c", "../contain/next.c"];

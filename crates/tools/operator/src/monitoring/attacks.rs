@@ -196,12 +196,20 @@ impl fmt::Display for Attack {
         let Self { id, host, service, count, .. } = self;
         let (time, plural) =
             (self.time.as_deref().unwrap_or("-"), if *count == 1 { "" } else { "s" });
-        write!(f, "{time}  {service}: {count} attack{plural} stopped on {host}")?;
-        let contained = self.contained.map(|how| match how {
-            Containment::Rewound => "rewound",
-            Containment::Recovered => "recovered",
-            Containment::Quarantined => "quarantined",
-            Containment::WorkerEnded => "worker ended",
+        write!(f, "{time}  {service}: {count} attack{plural} ")?;
+        if self.contained == Some(Containment::RanOn) {
+            write!(
+                f,
+                "ran on, and may have been carried out on {host}; only the fault was stopped"
+            )?;
+        } else {
+            write!(f, "stopped on {host}")?;
+        }
+        let contained = self.contained.and_then(|how| match how {
+            Containment::Rewound => Some("rewound"),
+            Containment::Recovered => Some("recovered"),
+            Containment::RanOn => None,
+            Containment::WorkerEnded => Some("worker ended"),
         });
         for (label, value) in [
             (" by a ", self.stopped_by),
