@@ -35,7 +35,13 @@ const PASS: Part = Part {
 const RUNTIME: Part = Part {
     name: "runtime.o",
     language: Language::C,
-    folders: &["runtime/checks/", "runtime/live/", "runtime/contain/"],
+    folders: &[
+        "runtime/checks/",
+        "runtime/live/",
+        "runtime/contain/",
+        "runtime/record/",
+        "runtime/base/",
+    ],
     compile: "-O2 -fPIE -D_GNU_SOURCE -U_FORTIFY_SOURCE -ftls-model=local-exec -fno-omit-frame-pointer \
               -momit-leaf-frame-pointer -fno-builtin-malloc -fno-builtin-calloc -include cordon_section.h",
     link: "-r -nostdlib -O2 -flto",
@@ -45,8 +51,8 @@ const RUNTIME: Part = Part {
 /// `contain/` depends on the frames that its source has.
 const JOINED: [&str; 5] = [
     "runtime/checks/",
-    "runtime/contain/descriptors.c",
-    "runtime/contain/input.c",
+    "runtime/record/descriptors.c",
+    "runtime/record/input.c",
     "runtime/contain/log.c",
     "runtime/contain/logged_atomics.c",
 ];

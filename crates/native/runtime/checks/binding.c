@@ -7,7 +7,7 @@
 #include <string.h>
 #include <unistd.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "checks.h"
 
 /* A block must go back to the allocator that it came from, and every jump must be seen. */

@@ -10,7 +10,7 @@
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "checks.h"
 #include "cordon_undo.h"
 

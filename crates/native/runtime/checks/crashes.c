@@ -4,7 +4,7 @@
 #include <signal.h>
 #include <ucontext.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "checks.h"
 
 #pragma weak cordon_replay_crash

@@ -4,7 +4,7 @@
 #include <ucontext.h>
 #include <unwind.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "checks.h"
 #include "cordon_undo.h"
 

@@ -6,7 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "checks.h"
 #include "cordon_undo.h"
 

@@ -9,9 +9,9 @@
 #include <sys/ioctl.h>
 #include <sys/single_threaded.h>
 
+#include "../base/next.h"
+#include "../record/recorder.h"
 #include "logged_io.h"
-#include "next.h"
-#include "recorder.h"
 
 enum {
     INPUTS_MAX = 1024,

@@ -6,8 +6,8 @@
 #include <pthread.h>
 #include <sys/single_threaded.h>
 
+#include "../record/descriptors.h"
 #include "cordon_runtime.h"
-#include "descriptors.h"
 #include "undo.h"
 
 enum { MODULES_MAX = 256 };

@@ -20,9 +20,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "cordon_runtime.h"
-#include "descriptors.h"
-#include "next.h"
 #include "undo.h"
 
 enum { WORKER_ENDED_STATUS = 86, ENLARGEMENT_BYTES_MIN = 1024, ENLARGEMENT_BYTES_MAX = 8 << 20 };

@@ -5,7 +5,7 @@
 #include <pthread.h>
 #include <time.h>
 
-#include "next.h"
+#include "../base/next.h"
 #include "undo.h"
 
 enum { LOCK_INDEX_BITS = 14, LOCK_WAIT_MS_MAX = 50 };

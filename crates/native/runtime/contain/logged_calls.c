@@ -12,9 +12,9 @@
 #include <time.h>
 #include <unistd.h>
 
-#include "descriptors.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "logged_io.h"
-#include "next.h"
 
 static void close_descriptor(void *number) { close((int)(intptr_t)number); }
 

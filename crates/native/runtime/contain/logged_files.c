@@ -8,9 +8,9 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include "descriptors.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "logged_io.h"
-#include "next.h"
 
 enum { LOCKED_FILES = 4096, MEMORY_DEVICES = 1 };
 

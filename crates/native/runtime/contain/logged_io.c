@@ -13,10 +13,10 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "descriptors.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
+#include "../record/recorder.h"
 #include "logged_io.h"
-#include "next.h"
-#include "recorder.h"
 #include "undo.h"
 
 /* Returns true after a rewind, once the peer or its datagram has been dropped. */

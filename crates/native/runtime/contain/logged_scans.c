@@ -6,8 +6,8 @@
 #include <pthread.h>
 #include <stdlib.h>
 
+#include "../record/descriptors.h"
 #include "cordon_scan.h"
-#include "descriptors.h"
 #include "logged_io.h"
 
 static void exchange(char *one, char *other, size_t bytes) {

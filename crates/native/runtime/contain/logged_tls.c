@@ -2,9 +2,9 @@
 #include <errno.h>
 #include <limits.h>
 
-#include "descriptors.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "logged_io.h"
-#include "next.h"
 
 typedef int reader(void *session, void *buffer, int capacity);
 typedef int counting_reader(void *session, void *buffer, size_t capacity, size_t *count);

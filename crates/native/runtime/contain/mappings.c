@@ -7,9 +7,9 @@
 #include <sys/shm.h>
 #include <sys/single_threaded.h>
 
+#include "../base/next.h"
+#include "../record/recorder.h"
 #include "locks.h"
-#include "next.h"
-#include "recorder.h"
 #include "undo.h"
 
 enum { MAPPINGS_MAX = 256 };

@@ -2,8 +2,8 @@
 #include <pthread.h>
 #include <semaphore.h>
 
-#include "descriptors.h"
-#include "next.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "undo.h"
 
 static bool is_loop(const struct frame *frame) {

@@ -20,7 +20,7 @@
 #include <string.h>
 #include <sys/single_threaded.h>
 
-#include "descriptors.h"
+#include "../record/descriptors.h"
 #include "logged_io.h"
 
 enum { CLOSED = -1, STALLS_MAX = 20 };

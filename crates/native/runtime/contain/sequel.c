@@ -5,7 +5,7 @@
 #include <errno.h>
 #include <string.h>
 
-#include "descriptors.h"
+#include "../record/descriptors.h"
 #include "logged_io.h"
 
 struct later_read {

@@ -2,8 +2,8 @@
  * handler runs inside one that gives up the checkpoint, and takes no new one. */
 #include <signal.h>
 
-#include "descriptors.h"
-#include "next.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "undo.h"
 
 /* On x86-64 the kernel passes all three arguments to every handler. */

@@ -6,9 +6,9 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include "descriptors.h"
+#include "../base/next.h"
+#include "../record/descriptors.h"
 #include "logged_io.h"
-#include "next.h"
 
 enum { PINNED_BYTES_MAX = 256 << 10 };
 

@@ -4,7 +4,7 @@
 #include <string.h>
 #include <time.h>
 
-#include "next.h"
+#include "../base/next.h"
 #include "undo.h"
 
 static struct tm *date;

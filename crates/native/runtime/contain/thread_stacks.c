@@ -3,7 +3,7 @@
 #include <pthread.h>
 #include <stdint.h>
 
-#include "next.h"
+#include "../base/next.h"
 
 enum { FRAME_GROWTH = 3, RUNTIME_BYTES = 32 << 10, ENLARGED_BYTES_MAX = 8 << 20 };
 

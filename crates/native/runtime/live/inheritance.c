@@ -16,7 +16,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "live.h"
 
 enum { FIRST = CORDON_TABLE_DESCRIPTOR, MAILBOX = FIRST + 1, LAST = CORDON_SPARE_DESCRIPTOR };

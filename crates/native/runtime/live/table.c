@@ -11,7 +11,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "cordon_undo.h"
 #include "live.h"
 

@@ -1,14 +1,14 @@
 /* Takes up a new table after each wait for input, whoever made the call.
  *
  * The pass adds the same step to the code that it compiles, but an event loop may lie in a library such as libevent.
- * The wrappers in contain/input.c do this for a library's reads. */
+ * The wrappers in record/input.c do this for a library's reads. */
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
 
-#include "../contain/descriptors.h"
-#include "../contain/next.h"
+#include "../base/next.h"
 #include "../contain/undo.h"
+#include "../record/descriptors.h"
 #include "waits.h"
 
 #define WAIT(call) (cordon_undo.has_waited = true, cordon_serving.runs_on = false, THEN_POLL(call))

@@ -27,7 +27,7 @@ fn puppet() -> &'static Path {
         compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections,--wrap=cordon_count", "-I"]);
         compile.arg(runtime.join("include")).arg(root.join("tests/sidecar/puppet.c"));
         let sources =
-            ["inheritance.c", "judge.c", "mailbox.c", "relink.c", "table.c", "../contain/next.c"];
+            ["inheritance.c", "judge.c", "mailbox.c", "relink.c", "table.c", "../base/next.c"];
         compile.args(sources.map(|it| runtime.join("live").join(it)));
         assert!(compile.arg("-o").arg(&built).status().unwrap().success());
         let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("puppet");

@@ -6,8 +6,8 @@
 #include <stdio.h>
 #include <unistd.h>
 
+#include "../base/next.h"
 #include "descriptors.h"
-#include "next.h"
 
 static int descriptor_of(void *cookie) { return (int)(intptr_t)cookie; }
 

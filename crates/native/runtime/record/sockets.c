@@ -6,10 +6,10 @@
 #include <stdarg.h>
 #include <unistd.h>
 
+#include "../base/next.h"
+#include "../contain/undo.h"
 #include "cordon_runtime.h"
-#include "next.h"
 #include "recorder.h"
-#include "undo.h"
 
 static uint16_t listeners;
 static uint16_t datagram_sockets;

@@ -9,10 +9,10 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include "../base/next.h"
+#include "../contain/undo.h"
 #include "cordon_runtime.h"
-#include "next.h"
 #include "recorder.h"
-#include "undo.h"
 
 enum { PAGE_ENTRIES = 1024, PAGES = 4096, CUTS_MAX = 256 };
 

@@ -4,7 +4,7 @@
  * OpenSSL of its own. */
 #include <dlfcn.h>
 
-#include "next.h"
+#include "../base/next.h"
 #include "recorder.h"
 
 /* These are OpenSSL's values. */

@@ -10,8 +10,8 @@
 #include <string.h>
 #include <sys/mman.h>
 
+#include "../contain/undo.h"
 #include "recorder.h"
-#include "undo.h"
 
 /* A login comes early, so later input is left out. */
 enum { SHARED_BYTES = 256 << 10 };

@@ -7,8 +7,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "../base/next.h"
 #include "../live/waits.h"
-#include "next.h"
 #include "recorder.h"
 
 /* OpenSSL's headers need not be installed. */

@@ -3,8 +3,8 @@
 #include <netinet/in.h>
 #include <string.h>
 
+#include "../base/next.h"
 #include "cordon_notes.h"
-#include "next.h"
 #include "recorder.h"
 
 /* OpenSSL's headers need not be installed. */
