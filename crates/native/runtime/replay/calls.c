@@ -7,16 +7,17 @@
 
 #include <linux/seccomp.h>
 #include <sched.h>
+#include <stdarg.h>
 
 /* A conditional jump spans at most this many instructions. */
 enum { TESTS_MAX = 255, ANSWERS_MAX = 512 };
 
 /* The filter lets through whatever is called from the one `syscall` instruction here. */
 __asm__(".text\n"
-        ".globl raw_call, after_raw_call\n"
-        ".hidden raw_call, after_raw_call\n"
-        ".type raw_call, @function\n"
-        "raw_call:\n"
+        ".globl enter_kernel, after_raw_call\n"
+        ".hidden enter_kernel, after_raw_call\n"
+        ".type enter_kernel, @function\n"
+        "enter_kernel:\n"
         "  .cfi_startproc\n"
         "  mov %rdi, %rax\n"
         "  mov %rsi, %rdi\n"
@@ -29,6 +30,32 @@ __asm__(".text\n"
         "after_raw_call:\n"
         "  ret\n"
         "  .cfi_endproc\n");
+
+__attribute__((visibility("hidden"))) long enter_kernel(long number, long a, long b, long c, long d, long e, long f);
+
+/* Only the supervisor could be holding up such a call, since no call that sleeps needs its consent. */
+static bool needs_consent(long number) { return number == SYS_memfd_create || (number < CALL_NUMBERS && settings.may_be_refused[number]); }
+
+long raw_call(long number, long a, long b, long c, long d, long e, long f) {
+    long result;
+    do result = enter_kernel(number, a, b, c, d, e, f);
+    while (result == -EINTR && needs_consent(number));
+    return result;
+}
+
+/* A new thread is not diverted, and unlike `pthread_create` this function blocks no signal. */
+int library_clone(int (*work)(void *), void *stack, int flags, void *argument, ...) __asm__("__clone");
+
+EXPORTED int clone(int (*work)(void *), void *stack, int flags, void *argument, ...) {
+    va_list rest;
+    va_start(rest, argument);
+    void *parent_word = va_arg(rest, void *), *storage = va_arg(rest, void *), *child_word = va_arg(rest, void *);
+    va_end(rest);
+    int result;
+    do result = library_clone(work, stack, flags, argument, parent_word, storage, child_word);
+    while (result < 0 && errno == EINTR);
+    return result;
+}
 
 static long (*answers[ANSWERS_MAX])(const struct call *call);
 

@@ -10,6 +10,9 @@ enum { CHANGES_MAX = 1024, SHARED_FILES_MAX = 32 };
 /* Each packed file is copied once, and each of the snapshot's descriptors once more. */
 enum { COPIES_MAX = CHANGES_MAX + 2 * SERVER_DESCRIPTORS };
 
+/* The inodes of new files start here, above those of any but the largest disks, and below those of new folders. */
+enum { MADE_INODES = 1 << 30 };
+
 static struct table {
     unsigned count;
     bool has_links;
@@ -60,7 +63,7 @@ long record_change(const char *path, enum change_kind kind, int descriptor, mode
     const int replaced = change->kind == WRITTEN ? change->descriptor : -1;
     change->date.is_set &= replaced == descriptor;
     change->descriptor = descriptor;
-    change->mode = S_ISLNK(mode) ? mode : mode & ALLPERMS;
+    change->mode = S_ISLNK(mode) || S_ISSOCK(mode) ? mode : mode & ALLPERMS;
     table->has_links |= S_ISLNK(mode);
     change->kind = kind;
     change->is_imagined &= kind != REMOVED;
@@ -88,10 +91,7 @@ static void copy_contents(long from, long to) {
 }
 
 long copy_file(long descriptor) {
-    long copy;
-    /* A signal can interrupt the wait for the supervisor's consent. */
-    do copy = RAW(memfd_create, "file", MFD_CLOEXEC);
-    while (copy == -EINTR);
+    const long copy = RAW(memfd_create, "file", MFD_CLOEXEC);
     copy_contents(descriptor, must(copy, "make so many files"));
     return copy;
 }
@@ -111,6 +111,10 @@ void show_first_identity(struct stat *status) {
         status->st_ino = copy->first_inode, status->st_dev = copy->first_device;
         return;
     }
+    static dev_t bundle_device;
+    struct stat root = {0};
+    if (!bundle_device && RAW(newfstatat, AT_FDCWD, settings.root, &root, 0) == 0) bundle_device = root.st_dev;
+    status->st_ino = MADE_INODES + status->st_ino % (MADE_INODES / 2), status->st_dev = bundle_device;
 }
 
 void note_copy(long original, long copy) {

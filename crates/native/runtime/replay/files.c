@@ -71,6 +71,8 @@ static long answer_open(const struct call *call) {
     if (flags & O_CREAT && flags & O_EXCL) imagine_taken(path, false);
     const char *used = flags & O_CREAT ? path : imagine(path, wants_folder ? IN_FOLDER : IN_FILE);
     const long opened = open_path(used, flags | (wants_folder ? O_DIRECTORY : 0), mode);
+    /* Only start-up may read the kernel's own list. */
+    if (opened == -EACCES && strcmp(path, "/proc/self/maps") == 0) doubt_crashes();
     /* A start-up that is given a guess finds every file that it asks for. */
     if (opened == -ENOENT && !replaying && world->has_guess && !change_of(path))
         return open_path(flags & O_DIRECTORY ? "/.cordon/empty" : "/dev/null", flags, mode);
@@ -107,7 +109,7 @@ static long answer_stat(const struct call *call) {
     }
     if (result < 0) return result;
     struct stat *status = (struct stat *)rest[0];
-    const bool is_in_memory = (S_ISREG(status->st_mode) || S_ISLNK(status->st_mode)) && status->st_nlink == 0;
+    const bool is_in_memory = (S_ISREG(status->st_mode) || S_ISLNK(status->st_mode) || S_ISSOCK(status->st_mode)) && status->st_nlink == 0;
     if (is_in_memory) describe_memory_file(status);
     disguise_random_device(status);
     if (is_in_memory) show_first_identity(status);
@@ -149,13 +151,15 @@ static long copy_out(const char *text, size_t length, long out, size_t room) {
 }
 
 static long answer_readlink(const struct call *call) {
-    char path[PATH_BYTES];
+    char path[PATH_BYTES] = "";
     const long *rest;
     struct stat status;
     const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, IN_STATUS, &status);
     if (found == 0 && link_at(path)) return RAW(pread64, link_at(path)->descriptor, rest[0], rest[1], 0);
-    if (found < 0 || strcmp(path, "/proc/self/exe") != 0) return found ?: -EINVAL;
-    return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
+    if (found == 0 && strcmp(path, "/proc/self/exe") == 0) return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
+    /* The kernel has many more links there, and no file that is imagined can stand in for one. */
+    if (strncmp(path, "/proc/", strlen("/proc/")) == 0 || strncmp(path, "/dev/fd/", strlen("/dev/fd/")) == 0) doubt_crashes();
+    return found ?: -EINVAL;
 }
 
 static long answer_symlink(const struct call *call) {
@@ -166,8 +170,10 @@ static long answer_symlink(const struct call *call) {
     const long resolved = resolve_name(newer ? call->args[1] : AT_FDCWD, (char *)call->args[1 + newer], false, path);
     if (resolved < 0) return resolved;
     imagine_taken(path, false);
-    return make_link(path, target);
+    return make_special_file(path, S_IFLNK | ACCESSPERMS, target);
 }
+
+long make_socket_file(const char *path) { return make_special_file(path, S_IFSOCK | (ACCESSPERMS & ~creation_mask), ""); }
 
 static long answer_getcwd(const struct call *call) {
     const size_t size = strlen(current_folder()) + 1;

@@ -50,7 +50,7 @@ EXPORTED long get_phys_pages(void) { return sysconf(_SC_PHYS_PAGES); }
 
 EXPORTED long get_avphys_pages(void) { return sysconf(_SC_AVPHYS_PAGES); }
 
-/* The process seems to have been computing since it started, as its own clock says too. */
+/* The time is the same as on the process's own clock. */
 static long answer_getrusage(const struct call *call) {
     const int who = (int)call->args[0];
     if (who < RUSAGE_CHILDREN || who > RUSAGE_THREAD) return -EINVAL;

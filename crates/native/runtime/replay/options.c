@@ -26,6 +26,16 @@ static const struct {
     {SOL_IPV6, IPV6_MTU, MTU},             {SOL_IPV6, IPV6_TCLASS, 0},
 };
 
+/* The values that Linux takes for these options. */
+static const struct {
+    int level, name, least, most;
+} ranges[] = {
+    {SOL_TCP, TCP_KEEPIDLE, 1, INT16_MAX}, {SOL_TCP, TCP_KEEPINTVL, 1, INT16_MAX},    {SOL_TCP, TCP_KEEPCNT, 1, INT8_MAX},
+    {SOL_TCP, TCP_SYNCNT, 1, INT8_MAX},    {SOL_TCP, TCP_MAXSEG, 88, INT16_MAX},      {SOL_TCP, TCP_USER_TIMEOUT, 0, INT32_MAX},
+    {SOL_TCP, TCP_FASTOPEN, 0, INT32_MAX}, {SOL_IP, IP_TTL, -1, UINT8_MAX},           {SOL_IP, IP_MTU_DISCOVER, 0, IP_PMTUDISC_OMIT},
+    {SOL_IPV6, IPV6_TCLASS, -1, UINT8_MAX}, {SOL_IPV6, IPV6_UNICAST_HOPS, -1, UINT8_MAX},
+};
+
 static const struct tcp_info connection = {
     .tcpi_state = TCP_ESTABLISHED, .tcpi_rto = 201000, .tcpi_ato = 40000, .tcpi_snd_mss = SEGMENT_BYTES,
     .tcpi_rcv_mss = 536, .tcpi_pmtu = MTU, .tcpi_rcv_ssthresh = 64076, .tcpi_rtt = 1000, .tcpi_rttvar = 500,
@@ -62,9 +72,31 @@ long await_input(long descriptor, long flags) {
     return ready > 0 ? 0 : ready ? -EINTR : -EAGAIN;
 }
 
+static long check_option(const struct virtual_socket *socket, int level, int name, const int *value, socklen_t size) {
+    enum { NAME_NUMBER_MAX = 255 };
+    if (level != SOL_SOCKET && socket->family == AF_UNIX) return -EOPNOTSUPP;
+    if ((level == SOL_TCP && socket->datagrams) || (level == SOL_IPV6 && socket->family == AF_INET)) return -ENOPROTOOPT;
+    if (level == SOL_TCP && name == TCP_CONGESTION) return 0;
+    if (size < sizeof *value) return level == SOL_TCP || (level == SOL_SOCKET && name != SO_BINDTODEVICE) ? -EINVAL : 0;
+    if ((unsigned)name > NAME_NUMBER_MAX && (level == SOL_SOCKET || level == SOL_TCP)) return -ENOPROTOOPT;
+    if (!value) return -EFAULT;
+    if (level == SOL_TCP && name == TCP_MAXSEG && !*value) return 0;
+    for (size_t at = 0; at < COUNT(ranges); at++)
+        if (ranges[at].level == level && ranges[at].name == name && (*value < ranges[at].least || *value > ranges[at].most)) return -EINVAL;
+    return 0;
+}
+
+/* A Unix socket is readable at its first byte, whatever the server has asked for. */
+void doubt_low_water_mark(struct virtual_socket *socket) {
+    const struct socket_option *mark = slot_of(socket, SOL_SOCKET, SO_RCVLOWAT);
+    if (mark && mark->size && mark->value[0] > 1) doubt_crashes();
+}
+
 long set_option(struct virtual_socket *socket, const struct call *call) {
     const int level = (int)call->args[1], name = (int)call->args[2];
     const socklen_t size = call->args[4];
+    const long refusal = check_option(socket, level, name, (int *)call->args[3], size);
+    if (refusal) return refusal;
     struct socket_option *slot = slot_of(socket, level, name), option = {level, name, size, {0}};
     if (!slot || !size || size > sizeof option.value || !call->args[3]) return 0;
     memcpy(option.value, (void *)call->args[3], size);
@@ -76,6 +108,7 @@ long set_option(struct virtual_socket *socket, const struct call *call) {
     }
     has_timed_reads |= level == SOL_SOCKET && name == SO_RCVTIMEO;
     *slot = option;
+    doubt_low_water_mark(socket);
     return 0;
 }
 

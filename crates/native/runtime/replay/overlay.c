@@ -239,6 +239,7 @@ long open_path(const char *path, int flags, mode_t mode) {
     if (found < 0 && (found != -ENOENT || !(flags & O_CREAT))) return found;
     if (found == 0 && flags & O_CREAT && flags & O_EXCL) return -EEXIST;
     if (found == 0 && S_ISLNK(status.st_mode)) return flags & O_PATH ? -ENOSYS : -ELOOP;
+    if (found == 0 && S_ISSOCK(status.st_mode)) return flags & O_PATH ? -ENOSYS : -ENXIO;
     if (found == 0 && S_ISDIR(status.st_mode)) return open_folder(path, flags);
     if (flags & O_DIRECTORY) return -ENOTDIR;
     long result = found < 0 ? check_making(path) ?: store_path(path, false, mode) : check_access(&status, ways[flags & O_ACCMODE]);
@@ -262,7 +263,7 @@ long set_mode(const char *path, mode_t mode) {
     struct stat status;
     const long found = stat_path(path, &status);
     mode &= ALLPERMS;
-    if (found < 0 || S_ISREG(status.st_mode)) return found ?: link_file(path, path, mode);
+    if (found < 0 || S_ISREG(status.st_mode) || S_ISSOCK(status.st_mode)) return found ?: link_file(path, path, mode | (status.st_mode & S_IFMT));
     return S_ISDIR(status.st_mode) ? record_change(path, FOLDER, -1, mode) : 0;
 }
 
@@ -271,12 +272,12 @@ long make_folder(const char *path, mode_t mode) {
     return stat_path(path, &status) == 0 ? -EEXIST : check_making(path) ?: record_change(path, FOLDER, -1, mode);
 }
 
-long make_link(const char *path, const char *target) {
+long make_special_file(const char *path, mode_t mode, const char *contents) {
     const long allowed = stat_path(path, &(struct stat){0}) == 0 ? -EEXIST : check_making(path);
     if (allowed < 0) return allowed;
     const int file = store_file(-1);
-    RAW(pwrite64, file, target, strlen(target), 0);
-    return record_change(path, WRITTEN, file, S_IFLNK | ACCESSPERMS);
+    RAW(pwrite64, file, contents, strlen(contents), 0);
+    return record_change(path, WRITTEN, file, mode);
 }
 
 static bool is_empty(const char *path) {
@@ -327,7 +328,7 @@ long rename_path(const char *from, const char *to, bool keep) {
     const long found = stat_path(from, &status);
     if (found < 0 || strcmp(from, to) == 0) return found;
     if (S_ISDIR(status.st_mode)) return keep ? -EPERM : rename_folder(from, to);
-    if (!S_ISREG(status.st_mode) && !S_ISLNK(status.st_mode)) return -EXDEV;
+    if (S_ISCHR(status.st_mode)) return -EXDEV;
     const bool replaces = stat_path(to, &replaced) == 0;
     if (replaces && (keep || S_ISDIR(replaced.st_mode))) return keep ? -EEXIST : -EISDIR;
     const long linked = (replaces ? 0 : check_making(to)) ?: link_file(from, to, status.st_mode);
@@ -344,10 +345,10 @@ static bool is_changed(const char *folder, const char *name) {
     return false;
 }
 
-static long list_one(const struct open_folder *folder, const char *name, unsigned char type, char *entries, size_t size) {
+static long list_one(const char *name, const struct stat *status, char *entries, size_t size) {
     if (size < sizeof(struct dirent64)) return -EINVAL;
     struct dirent64 *entry = (struct dirent64 *)entries;
-    *entry = (struct dirent64){folder->extras_listed, 0, sizeof *entry, type, ""};
+    *entry = (struct dirent64){status->st_ino, 0, sizeof *entry, IFTODT(status->st_mode), ""};
     memcpy(entry->d_name, name, strlen(name) + 1);
     return sizeof *entry;
 }
@@ -375,12 +376,15 @@ long list_folder(int descriptor, char *entries, size_t size) {
     while (listed == 0 && lists_descriptors(folder->path) && folder->extras_listed < SERVER_DESCRIPTORS) {
         char name[64];
         const unsigned number = folder->extras_listed++;
-        if (RAW(fcntl, number, F_GETFD) >= 0) return list_one(folder, numbered(name, "", number), DT_LNK, entries, size);
+        if (RAW(fcntl, number, F_GETFD) >= 0) return list_one(numbered(name, "", number), &(struct stat){.st_ino = number + 1, .st_mode = S_IFLNK}, entries, size);
     }
     while (listed == 0 && change_at(folder->extras_listed)) {
         const struct change *change = change_at(folder->extras_listed++);
         const char *name = name_made_inside(folder->path, change);
-        if (name) return list_one(folder, name, change->kind == FOLDER ? DT_DIR : S_ISLNK(change->mode) ? DT_LNK : DT_REG, entries, size);
+        struct stat status = {0};
+        if (!name || stat_path(change->path, &status) < 0) continue;
+        if (change->kind == WRITTEN) show_first_identity(&status);
+        return list_one(name, &status, entries, size);
     }
     return listed;
 }

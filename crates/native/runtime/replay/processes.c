@@ -79,12 +79,10 @@ static long answer_fork(const struct call *call) {
     if (replaying) share_memory_again(), share_changes();
     const int child = begin_fork();
     share_locks(child);
-    long result;
-    /* A handler must not hear of the child before its id is known. A stop can still interrupt the wait for consent. */
+    /* A handler must not hear of the child before its id is known. */
     uint64_t mask = 0;
     RAW(rt_sigprocmask, SIG_BLOCK, &(uint64_t){UINT64_MAX}, &mask, sizeof mask);
-    do result = plain ? RAW(clone, SIGCHLD) : RAW(clone, args[0] & ~isolation, args[1], args[2], args[3], args[4]);
-    while (result == -EINTR);
+    long result = plain ? RAW(clone, SIGCHLD) : RAW(clone, args[0] & ~isolation, args[1], args[2], args[3], args[4]);
     note_if_host_is_full(-result);
     result = finish_fork(child, result);
     set_signal_mask(mask);

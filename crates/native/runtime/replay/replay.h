@@ -14,6 +14,7 @@
 #endif
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <signal.h>
 #include <stdbool.h>
 #include <stddef.h>
@@ -21,6 +22,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <time.h>
 #include <ucontext.h>
 
@@ -37,7 +39,7 @@ enum { PAGE_BYTES = 4096 };
 
 /* ---- calls.c: diverts system calls to this library. */
 
-/* Makes a system call that is not diverted. */
+/* Makes a system call that is not diverted. No signal makes it fail while it waits for the supervisor's consent. */
 long raw_call(long number, long a, long b, long c, long d, long e, long f);
 #define RAW_(name, a, b, c, d, e, f, ...) \
     raw_call(SYS_##name, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
@@ -164,6 +166,15 @@ struct bytes {
     size_t length;
 };
 
+struct address {
+    union {
+        struct sockaddr_in four;
+        struct sockaddr_in6 six;
+        struct sockaddr_un local;
+    };
+    socklen_t bytes; /* It is zero if the server has given none. */
+};
+
 struct virtual_socket {
     uint64_t inode;
     uint64_t twin; /* The other end's inode, if the server made this with `socketpair`. */
@@ -171,7 +182,8 @@ struct virtual_socket {
     int awaited_by; /* The process that has told the supervisor that it waits for a client here. */
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
-    bool datagrams, dialled, plaintext, handshaken;
+    bool datagrams, is_accepted, dialled, plaintext, handshaken;
+    struct address bound, peer;
     struct bytes notes;
     uint32_t noted_peer; /* For a datagram socket, the sender whom the notes describe. */
     /* What a skipped handshake has led to. */
@@ -188,6 +200,11 @@ struct virtual_socket {
 };
 
 struct virtual_socket *socket_of(long descriptor);
+/* Returns null after the last record. Its socket may have been closed. */
+struct virtual_socket *socket_at(size_t position);
+/* The port that the kernel would choose. No two sockets have the same. */
+uint16_t free_port(const struct virtual_socket *socket);
+static inline bool is_of_internet(const struct virtual_socket *socket) { return socket->family == AF_INET || socket->family == AF_INET6; }
 /* Gives a connection that has just been accepted the notes that came with it. */
 void take_notes(struct virtual_socket *connection);
 /* Returns the result of a read, or an error if it found the end of a stream that the transcript says was reset. */
@@ -201,12 +218,24 @@ void announce_listeners(void);
 /* Tells the supervisor, if `descriptor` takes clients and start-up is about to wait for it. */
 void note_wait_for(long descriptor);
 
+/* ---- addresses.c: each address is given by its start and its size. */
+
+long bind_address(struct virtual_socket *socket, long start, long bytes);
+void connect_address(struct virtual_socket *socket, long start, long bytes);
+/* Whether another open socket keeps this one from its address. */
+bool is_port_taken(struct virtual_socket *socket);
+/* Comes before a connection or a datagram to this address, which would not arrive if the server itself has that. */
+void doubt_if_own(const struct virtual_socket *sender, long start, long bytes);
+long write_own_address(const struct virtual_socket *socket, long out, long size);
+long write_peer_address(const struct virtual_socket *socket, long out, long size);
+
 /* ---- options.c */
 
 long get_option(struct virtual_socket *socket, const struct call *call);
 long set_option(struct virtual_socket *socket, const struct call *call);
 /* Comes before a read with these flags. It returns an error if the socket's SO_RCVTIMEO runs out first. */
 long await_input(long descriptor, long flags);
+void doubt_low_water_mark(struct virtual_socket *socket);
 /* Whether the server has turned this option on. */
 bool has_option(struct virtual_socket *socket, int level, int name);
 
@@ -219,13 +248,18 @@ long describe_interface(unsigned request, struct ifreq *about);
 /* Adds the control messages that the server has asked for with each datagram, as far as there is room. */
 void describe_datagram(struct virtual_socket *socket, struct msghdr *message, size_t room);
 
+/* ---- files.c */
+
+long make_socket_file(const char *path);
+
 /* ---- overlay.c: the bundle's files, under what this process has written. */
 
 /* Makes `path` absolute, with no dots and no links. */
 long resolve(long folder, const char *path, char resolved[PATH_BYTES]);
 /* The same, but its last part may be a link unless it `follows`. */
 long resolve_name(long folder, const char *path, bool follows, char resolved[PATH_BYTES]);
-long make_link(const char *path, const char *target);
+/* Makes a symbolic link or a socket's file, as `mode` says. */
+long make_special_file(const char *path, mode_t mode, const char *contents);
 long open_path(const char *path, int flags, mode_t mode);
 long stat_path(const char *path, struct stat *status);
 long stat_descriptor(int descriptor, struct stat *status);
@@ -253,7 +287,7 @@ void copy_open_folder(int original, int copy);
 struct change {
     enum change_kind { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
     int descriptor; /* For a written file, one from `store_file`. */
-    mode_t mode;    /* A symbolic link is a written file that holds its target, and has S_IFLNK here. */
+    mode_t mode;    /* It has S_IFSOCK for a socket's file, and S_IFLNK for a file that holds a link's target. */
     bool is_imagined;
     /* The library sees no write, so a date that the server has set lasts while the size does. */
     struct date {
@@ -278,6 +312,7 @@ long copy_file(long descriptor);
 int store_file(long descriptor);
 /* Says that a file in memory takes the place of another, and so must show its device and inode. */
 void note_copy(long original, long copy);
+/* Gives a file in memory that device and inode, or if it is new the bundle's device and an inode of its own. */
 void show_first_identity(struct stat *status);
 /* Whether one more file would leave the program plenty of room for its own. */
 bool can_spare_file(void);

@@ -68,8 +68,9 @@ static long answer_shmdt(const struct call *call) {
     return -EINVAL;
 }
 
-/* The count of attachments is this process's own. */
 static long describe_segment(int id, struct shmid_ds *about) {
+    /* The count of attachments is only this process's own. */
+    if (world->forks) doubt_crashes();
     *about = (struct shmid_ds){.shm_perm = {.uid = first_user, .gid = first_user, .cuid = first_user, .cgid = first_user, .mode = change_at(id)->mode},
                                .shm_segsz = size_of(change_at(id)), .shm_cpid = virtual_process};
     for (const struct attachment *it = attachments; it < attachments + ATTACHMENTS_MAX; it++) about->shm_nattch += it->address && it->id == id;

@@ -2,11 +2,10 @@
  * supervisor holds. A listener receives its connections as descriptors. */
 #include "replay.h"
 
+#include <limits.h>
 #include <linux/netlink.h>
-#include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 enum { SOCKETS_MAX = 1024, FIRST_CLIENT_PORT = 32768, CLIENT_PORTS = 16384, TLS_HANDSHAKE = 0x16 };
 
@@ -18,6 +17,8 @@ static uint64_t inode_of(long descriptor) {
     struct stat status;
     return RAW(fstat, descriptor, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
 }
+
+struct virtual_socket *socket_at(size_t position) { return position < SOCKETS_MAX && position < sockets_made ? &sockets[position] : NULL; }
 
 struct virtual_socket *socket_of(long descriptor) {
     const uint64_t inode = inode_of(descriptor);
@@ -68,38 +69,7 @@ void note_wait_for(long descriptor) {
     tell(MESSAGE_WAITING, RAW(getpid), (uint64_t)socket->datagrams << 32 | socket->address_hash, -1);
 }
 
-/* Unless a note says otherwise, an address is 127.0.0.1 or ::1, for which a server's access rules are usually the most
- * lenient. The others are long, since a server may have too little room for their text. */
-static long write_address(const struct virtual_socket *socket, uint16_t port, long out, long size_pointer) {
-    socklen_t *size = (socklen_t *)size_pointer;
-    static const uint32_t made_up[] = {INADDR_LOOPBACK, 0x7f646464, 0x0a646464, 0xc63364c8, 0xc63364c8};
-    const struct bytes note = note_of(socket, CORDON_NOTE_ORIGIN);
-    const uint8_t origin = note.length && *note.start <= CORDON_FROM_IPV6 && port == socket->peer_port ? *note.start : 0;
-    const struct sockaddr_in four = {AF_INET, htons(port), {htonl(made_up[origin])}, {0}};
-    struct sockaddr_in6 six = {AF_INET6, htons(port), 0, IN6ADDR_LOOPBACK_INIT, 0};
-    if (socket->mapped || origin) six.sin6_addr.s6_addr32[2] = htonl(0xffff), six.sin6_addr.s6_addr32[3] = four.sin_addr.s_addr;
-    if (origin == CORDON_FROM_IPV6) memset(&six.sin6_addr, 0x11, sizeof six.sin6_addr), six.sin6_addr.s6_addr32[0] = htonl(0x20010db8);
-    const struct sockaddr_nl routing = {.nl_family = AF_NETLINK};
-    const sa_family_t local = AF_UNIX;
-    const void *address = &local;
-    socklen_t whole = sizeof local;
-    if (socket->family == AF_INET) address = &four, whole = sizeof four;
-    if (socket->family == AF_INET6) address = &six, whole = sizeof six;
-    if (socket->family == AF_NETLINK) address = &routing, whole = sizeof routing;
-    if (!out || !size) return 0;
-    memcpy((void *)out, address, *size < whole ? *size : whole);
-    *size = whole;
-    return 0;
-}
-
-static uint16_t port_of(const struct virtual_socket *socket, long address) {
-    return socket->family == AF_UNIX ? 0 : ntohs(((const struct sockaddr_in *)address)->sin_port);
-}
-
-static bool is_of_internet(const struct virtual_socket *socket) { return socket->family == AF_INET || socket->family == AF_INET6; }
-
-/* The port that the kernel would choose. No two sockets have the same. */
-static uint16_t free_port(const struct virtual_socket *socket) { return FIRST_CLIENT_PORT - 1 - (socket - sockets); }
+uint16_t free_port(const struct virtual_socket *socket) { return FIRST_CLIENT_PORT - 1 - (socket - sockets); }
 
 static long answer_socket(const struct call *call) {
     const int family = (int)call->args[0];
@@ -135,7 +105,8 @@ static long take_clients(struct virtual_socket *socket) {
 static long answer_listen(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return no_socket(call);
-    return socket->datagrams && socket->family != AF_UNIX ? -EOPNOTSUPP : take_clients(socket);
+    if (socket->datagrams && socket->family != AF_UNIX) return -EOPNOTSUPP;
+    return socket->bound.bytes && !socket->position && is_port_taken(socket) ? -EADDRINUSE : take_clients(socket);
 }
 
 static long answer_bind(const struct call *call) {
@@ -143,7 +114,8 @@ static long answer_bind(const struct call *call) {
     if (!socket) return no_socket(call);
     if (socket->family == AF_NETLINK) return 0;
     if (socket->port || (socket->family != AF_UNIX && (socklen_t)call->args[2] < sizeof(struct sockaddr_in))) return -EINVAL;
-    socket->port = port_of(socket, call->args[1]);
+    const long bound = bind_address(socket, call->args[1], call->args[2]);
+    if (bound < 0) return bound;
     /* The supervisor treats listeners that share an address, as with SO_REUSEPORT, as one. */
     for (socklen_t at = 0; socket->port && at < (socklen_t)call->args[2]; at++)
         socket->address_hash = (socket->address_hash ^ ((const uint8_t *)call->args[1])[at]) * 16777619U;
@@ -161,14 +133,15 @@ static long answer_accept(const struct call *call) {
     if (result <= 0 || received[0] < 0) return result < 0 ? result : -ECONNABORTED;
     /* A snapshot gives the listener a new inode while this call waits, but keeps its record. */
     struct virtual_socket *connection = remember((struct virtual_socket){
-        .inode = inode_of(received[0]), .family = listener->family, .port = listener->port,
-        .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .plaintext = plaintext});
+        .inode = inode_of(received[0]), .family = listener->family, .port = listener->port, .bound = listener->bound,
+        .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .is_accepted = true, .plaintext = plaintext});
     take_notes(connection);
     memcpy(connection->options, listener->options, sizeof listener->options);
+    doubt_low_water_mark(connection);
     const long flags = call->number == SYS_accept4 ? call->args[3] : 0;
     if (flags & SOCK_NONBLOCK) RAW(fcntl, received[0], F_SETFL, O_NONBLOCK);
     if (flags & SOCK_CLOEXEC) RAW(fcntl, received[0], F_SETFD, FD_CLOEXEC);
-    write_address(connection, connection->peer_port, call->args[1], call->args[2]);
+    write_peer_address(connection, call->args[1], call->args[2]);
     return received[0];
 }
 
@@ -184,6 +157,7 @@ static long answer_connect(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return no_socket(call);
     if (socket->peer_port && !socket->datagrams) return -EISCONN;
+    if (socket->datagrams || !world->dials) doubt_if_own(socket, call->args[1], call->args[2]);
     if (!socket->datagrams) {
         uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);
         do {
@@ -194,8 +168,7 @@ static long answer_connect(const struct call *call) {
         take_notes(socket);
         tell(MESSAGE_DIALLED, 0, socket->inode, -1);
     }
-    socket->mapped = ((const struct sockaddr *)call->args[1])->sa_family == AF_INET;
-    socket->peer_port = port_of(socket, call->args[1]) ?: 1;
+    connect_address(socket, call->args[1], call->args[2]);
     return 0;
 }
 
@@ -204,7 +177,7 @@ static long answer_name(const struct call *call) {
     if (!socket) return no_socket(call);
     const bool peer = call->number == SYS_getpeername;
     if (peer && !socket->peer_port && !socket->twin) return -ENOTCONN;
-    return write_address(socket, peer ? socket->peer_port : socket->port ?: socket->peer_port ? free_port(socket) : 0, call->args[1], call->args[2]);
+    return (peer ? write_peer_address : write_own_address)(socket, call->args[1], call->args[2]);
 }
 
 static long answer_getsockopt(const struct call *call) {
@@ -219,13 +192,36 @@ static long answer_setsockopt(const struct call *call) {
     return inode_of(call->args[0]) ? 0 : no_socket(call);
 }
 
+/* Comes before output of this size, with an address if that has any bytes. */
+static long check_datagram(long descriptor, size_t size, long address, socklen_t address_bytes) {
+    enum { IPV4_BYTES_MAX = 65507, IPV6_BYTES_MAX = 65527 };
+    const struct virtual_socket *socket = size > IPV4_BYTES_MAX || (address && address_bytes) ? socket_of(descriptor) : NULL;
+    if (!socket || !socket->datagrams) return 0;
+    if (address && address_bytes) doubt_if_own(socket, address, address_bytes);
+    return is_of_internet(socket) && size > (socket->family == AF_INET ? IPV4_BYTES_MAX : IPV6_BYTES_MAX) ? -EMSGSIZE : 0;
+}
+
+ssize_t library_write(int descriptor, const void *bytes, size_t size) __asm__("__write");
+
+EXPORTED ssize_t write(int descriptor, const void *bytes, size_t size) {
+    return check_datagram(descriptor, size, 0, 0) ? (errno = EMSGSIZE, -1) : library_write(descriptor, bytes, size);
+}
+
 /* TCP ignores an address, which the Unix socket in its place would refuse. */
 static long answer_sendto(const struct call *call) {
-    return RAW(sendto, call->args[0], call->args[1], call->args[2], call->args[3]);
+    const long *args = call->args;
+    return check_datagram(args[0], args[2], args[4], args[5]) ?: RAW(sendto, args[0], args[1], args[2], args[3]);
+}
+
+static size_t size_of(const struct msghdr *message) {
+    size_t size = 0;
+    for (size_t at = 0; at < message->msg_iovlen; at++) size += message->msg_iov[at].iov_len;
+    return size;
 }
 
 static long answer_sendmsg(const struct call *call) {
     struct msghdr message = *(struct msghdr *)call->args[1];
+    if (message.msg_iovlen > IOV_MAX || check_datagram(call->args[0], size_of(&message), (long)message.msg_name, message.msg_namelen)) return -EMSGSIZE;
     message.msg_name = NULL, message.msg_namelen = 0;
     const long result = RAW(sendmsg, call->args[0], &message, call->args[2]);
     /* That error depends on this host's limit, and on its other processes. */
@@ -238,8 +234,8 @@ static void write_sender(struct virtual_socket *socket, long address, long size)
     socket->noted_peer = world->peer;
     if (is_of_internet(socket)) take_notes(socket);
     struct virtual_socket sender = *socket;
-    sender.peer_port = FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS;
-    write_address(&sender, sender.peer_port, address, size);
+    if (!sender.peer_port) sender.peer_port = FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS;
+    write_peer_address(&sender, address, size);
 }
 
 /* A Unix socket ignores these flags. TCP and UDP then read their queue of errors, or for TCP drop the input. */
@@ -279,9 +275,7 @@ static long answer_recvfrom(const struct call *call) {
 
 static long receive_message(long descriptor, struct msghdr *message, long flags) {
     if (has_own_meaning(descriptor, flags)) {
-        size_t size = 0;
-        for (size_t at = 0; at < message->msg_iovlen; at++) size += message->msg_iov[at].iov_len;
-        const long dropped = receive_nothing(descriptor, size, flags);
+        const long dropped = receive_nothing(descriptor, size_of(message), flags);
         if (dropped >= 0) message->msg_namelen = message->msg_controllen = message->msg_flags = 0;
         return dropped;
     }
@@ -321,7 +315,7 @@ const struct diversion socket_calls[] = {
     {.number = SYS_getpeername, answer_name},
     {.number = SYS_getsockopt, answer_getsockopt},
     {.number = SYS_setsockopt, answer_setsockopt},
-    {.number = SYS_sendto, answer_sendto, .argument = 5, .mask = UINT32_MAX},
+    {.number = SYS_sendto, answer_sendto},
     {.number = SYS_sendmsg, answer_sendmsg},
     {.number = SYS_recvfrom, answer_recvfrom},
     {.number = SYS_recvmsg, answer_recvmsg},

@@ -9,6 +9,7 @@
 enum { READING_NS = 1000, TIMERS_MAX = 256, POSIX_TIMERS_MAX = 64 };
 /* The monotonic clock starts here, because some programs take a small reading to mean "never". */
 #define BOOTED_BEFORE_NS (1000 * SECOND_NS)
+#define WORKED_BEFORE_NS (SECOND_NS / 1000)
 
 uint64_t uptime_ns(void) { return __atomic_load_n(&world->uptime_ns, __ATOMIC_RELAXED); }
 
@@ -19,9 +20,12 @@ uint64_t started_ns(void) {
     return world->started_ns;
 }
 
+/* A negative one is that of a given process or thread. */
+static bool is_processor_clock(clockid_t clock) { return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID; }
+
 static uint64_t reading_at_start(clockid_t clock) {
     if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI) return started_ns();
-    return clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID ? 0 : BOOTED_BEFORE_NS;
+    return is_processor_clock(clock) ? 0 : BOOTED_BEFORE_NS;
 }
 
 struct timespec timespec_of(uint64_t ns) { return (struct timespec){(time_t)(ns / SECOND_NS), (long)(ns % SECOND_NS)}; }
@@ -46,8 +50,15 @@ void wake_at(uint64_t deadline_ns) { wake_threads_at(deadline_ns, UINT64_C(1) <<
 
 /* The C library reads the clock without a system call, so these replace its functions. */
 static struct timespec read_clock(clockid_t clock) {
+    /* Readings are all the work that takes time here, so a processor's clock counts only them, and no sleep. */
+    static uint64_t process_ns;
+    static THREAD_LOCAL uint64_t thread_ns;
     start();
-    return timespec_of(reading_at_start(clock) + __atomic_add_fetch(&world->uptime_ns, READING_NS, __ATOMIC_RELAXED));
+    const uint64_t now_ns = __atomic_add_fetch(&world->uptime_ns, READING_NS, __ATOMIC_RELAXED);
+    const uint64_t worked_ns = __atomic_add_fetch(&process_ns, READING_NS, __ATOMIC_RELAXED);
+    thread_ns += READING_NS;
+    if (is_processor_clock(clock)) return timespec_of(WORKED_BEFORE_NS + (clock == CLOCK_THREAD_CPUTIME_ID ? thread_ns : worked_ns));
+    return timespec_of(reading_at_start(clock) + now_ns);
 }
 
 EXPORTED int clock_gettime(clockid_t clock, struct timespec *now) {

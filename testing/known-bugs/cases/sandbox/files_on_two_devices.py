@@ -2,13 +2,13 @@
 
 Trigger: it compares the new file's device with that of its folder, or of a packed file that it has open for writing.
 Control: the live server answers each request, and one that compares two new files is no exploit.
-Expected failure: each request is taken for an exploit.
+Before the fix: each request is taken for an exploit.
 """
 
 from rig.fleet import LabFleet
 from rig.program import WORK, cordon, wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <fcntl.h>
@@ -28,7 +28,7 @@ def is_taken(host, request):
     return wait_for(lambda: (code := host.detect(request)[0]) not in (0, 429, 503) and code) != 422
 
 
-@open_bug("verdict-421")
+@fixed_bug("verdict-421")
 def case():
     folder = command_server("devices", SOURCE)
     for place in WORK, folder:

@@ -2,13 +2,13 @@
 
 Trigger: it reads back an address that it has bound, binds one port twice, or asks for its first thread's stack.
 Control: the live server answers each request, and a request with no such call is no exploit.
-Expected failure: each request is taken for an exploit.
+Before the fix: each request is taken for an exploit.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <arpa/inet.h>
@@ -36,7 +36,7 @@ def is_taken(host, request):
     return wait_for(lambda: (code := host.detect(request)[0]) not in (0, 429, 503) and code) != 422
 
 
-@open_bug("verdict-371")
+@fixed_bug("verdict-371")
 def case():
     folder = command_server("strict", SOURCE)
     host = LabFleet(services=[folder]).hosts[-1]

@@ -3,6 +3,7 @@
 mod building;
 mod common;
 mod confinement;
+mod kernel;
 mod machines;
 mod minimising;
 mod mishaps;

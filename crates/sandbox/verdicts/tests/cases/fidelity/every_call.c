@@ -108,6 +108,7 @@ static void run_case(int line) {
     FOLLOWS(IS(CALL(getpid), CALL(gettid)), CHECK(CALL(getppid) != getpid()), IS(CALL(getpgrp), CALL(getpgid, 0)); IN_CHILD(OK(CALL(setpgid, 0, 0)), IS(getpgrp(), getpid()), NO(CALL(setsid), EPERM), OK(CALL(getsid, 0))))
     FOLLOWS(NO(CALL(wait4, -1, &n, WNOHANG), ECHILD), NO(CALL(waitid, P_ALL, 0, &about, WEXITED), ECHILD); if (!(child = CALL(fork))) CALL(exit_group, 3); IS(CALL(wait4, child, &n), child), IS(n, 3 << 8))
     FOLLOWS(if (!(child = CALL(clone, SIGCHLD))) _exit(0); IS(wait(0), child); if (!(child = vfork())) _exit(0); IS(wait(0), child), OK(CALL(unshare, 0)))
+    FOLLOWS(NO(clone((void *)atoi, NULL, SIGCHLD, "7"), EINVAL))
     FOLLOWS(if (!(child = fork())) pause(); OK(setpgid(child, child)), n = getpgid(child), kill(child, SIGKILL), wait(0), IS(n, child))
     STOPS(NO(CALL(execve, "a", (char *[]){"a", 0}, 0L), EACCES))
     FOLLOWS(listen_for(SIGUSR1), OK(CALL(kill, getpid(), SIGUSR1)), CHECK(heard.si_pid == getpid() && heard.si_code == SI_USER && heard.si_uid == getuid()), OK(CALL(tgkill, getpid(), gettid(), SIGUSR1)), IS(heard.si_code, SI_TKILL), NO(kill(getpid(), 99), EINVAL))
