@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Class, SiteKey, Transcript, Verdict};
 use cordon_replay::{Bundle, End, Judged, Sandbox, may_damage};
 
 use crate::outcome::{Tripped, distinct};
@@ -260,6 +260,10 @@ impl Server {
                 "heap-buffer-overflow"
             }
             (Class::Bounds, Some(_)) => "stack-buffer-overflow",
+            // The object is in code that this build lacks, such as another program's.
+            (Class::Bounds, None) if object.is_none() && name.object != SiteKey::NONE => {
+                "buffer-overflow"
+            }
             (Class::Bounds, None) => "heap-buffer-overflow",
             (Class::Freed, _) => "heap-use-after-free",
             (Class::BadFree, _) => "bad-free",

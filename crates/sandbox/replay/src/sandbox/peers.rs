@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use bytes::{Buf, Bytes};
 use cordon_native::Event;
@@ -63,6 +63,8 @@ pub struct Peers {
     pub dials: VecDeque<u32>,
     /// Whether the server has sent anything since this was last cleared.
     pub has_answered: bool,
+    /// Whether the server has closed a connection with input that it had not read.
+    has_discarded_input: bool,
     uses: u64,
 }
 
@@ -208,6 +210,11 @@ impl Peers {
         self.peers.range(Key::Connection(0)..).any(|(_, peer)| !peer.drained)
     }
 
+    /// Whether the server has been sent anything that none of its processes has read.
+    pub fn has_unread_input(&self) -> bool {
+        self.has_discarded_input || self.peers.values().any(|peer| is_queued(peer.socket.as_fd()))
+    }
+
     /// The size of the largest piece that is next to be sent.
     pub fn largest_unsent(&self) -> usize {
         self.peers
@@ -258,6 +265,7 @@ impl Peers {
         let received = recv(&peer.socket, &mut *buffer, RecvFlags::DONTWAIT);
         // It is a matter of timing whether the server has also hung up by now.
         self.has_answered |= is_client && matches!(received, Ok((1.., _)));
+        self.has_discarded_input |= matches!(received, Err(Errno::CONNRESET));
         match received {
             _ if events.intersects(PollFlags::HUP | PollFlags::ERR) => _ = self.peers.remove(&key),
             Ok((0, _)) => peer.drained = true,
@@ -268,4 +276,12 @@ impl Peers {
             Err(_) => _ = self.peers.remove(&key),
         }
     }
+}
+
+/// Whether the far end has yet to read something that was sent on this socket.
+#[expect(unsafe_code)]
+fn is_queued(socket: BorrowedFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: This request writes one integer.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) == 0 && bytes > 0 }
 }

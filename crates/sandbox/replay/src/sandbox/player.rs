@@ -23,6 +23,8 @@ pub struct Outlook {
     pub datagram_sockets: Vec<u16>,
     /// Whether a client could send anything. A server may hang up on it first.
     pub has_sent: bool,
+    /// Whether, at the end, the server had left some of its input unread.
+    pub is_unread: bool,
     /// Whether the server was waiting for a later time when the clients closed, or at the end.
     pub has_timer: bool,
     /// Whether the server still held a connection at the end, although its other side had closed.
@@ -99,6 +101,7 @@ pub fn play(
     }
     linger(watch, &AFTER_CLOSING_MS)?;
     outlook.has_timer |= has_timer(watch)?;
+    outlook.is_unread = watch.peers.has_unread_input();
     outlook.is_stuck = watch.peers.server_holds_connection();
     watch.check_whole_budget()
 }

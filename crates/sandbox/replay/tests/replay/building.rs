@@ -199,6 +199,41 @@ fn mistakes_get_clear_errors() {
 }
 
 #[test]
+fn a_server_that_leaves_a_port_to_another_program_is_refused() {
+    let source = "#include \"server.h\"
+        int main(int count, char **words) {
+            struct pollfd ports[2];
+            const char way = words[1][0];
+            for (int at = 0; at < 2; at++) {
+                struct sockaddr_in address = loopback(7000 + at);
+                const int type = at && way == 'd' ? SOCK_DGRAM : SOCK_STREAM;
+                ports[at] = (struct pollfd){socket(AF_INET, type, 0), POLLIN};
+                bind(ports[at].fd, (void *)&address, sizeof address), listen(ports[at].fd, 1);
+            }
+            for (char byte; poll(ports, 2, -1) > 0;) {
+                const int at = !ports[0].revents;
+                const int client = at && strchr(\"ld\", way) ? -1 : accept(ports[at].fd, 0, 0);
+                if (way == 'w') poll(&(struct pollfd){client, POLLIN}, 1, -1);
+                if (at && !fork()) execl(\"/bin/worker\", \"worker\", NULL), _exit(1);
+                if (!at || way == 'r') read(client, &byte, 1);
+                close(client), wait(NULL), sleep(client < 0);
+            }
+        }";
+    let service = Service::new("", "").with("main.c", source);
+    let include = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/tests/servers");
+    fs::remove_file(service.path().join("server")).unwrap();
+    let headers = ["-include", "poll.h", "-include", "sys/wait.h"];
+    compile(service.path(), &[&headers[..], &[include, "-w", "main.c", "-o", "server"]].concat());
+    let settings = |way| format!("name = 'a'\ncommand = ['./server', '{way}']");
+    let mut service = service;
+    for way in ["listener", "datagrams", "accepted", "waited for"] {
+        service = service.with("service.toml", settings(way));
+        assert_refused(&service, "before it reads a client, it needs another program");
+    }
+    service.with("service.toml", settings("reads beside a helper")).build().unwrap();
+}
+
+#[test]
 fn a_damaged_bundle_is_refused() {
     let bundle = Service::new("epoll", "").build().unwrap().bundle;
     let whole = Bundle::open(bundle.clone().into()).unwrap();

@@ -118,20 +118,26 @@ fn start_as_fitting_user(
     }
 }
 
-/// The refused call that keeps the server from every client's first byte, if there is one.
+/// The refused call that keeps the server from every client's first byte, if there is one. One port that it leaves to
+/// another program is enough, since that program's bugs could never be signed.
 fn call_before_any_input(snapshot: &Snapshot) -> Result<Option<u32>, Error> {
-    let mut call = None;
+    let idle = snapshot.replay(&Transcript::default(), BENIGN_PROCESSOR)?.heard.refused;
+    let mut calls = Vec::new();
     for entrance in entrances(snapshot)? {
         let probe = entrance.transcript_of(Bytes::from_static(b"\n"));
-        let probed = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
+        let Outcome { outlook, heard, .. } = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
         // A recording has the back end that this probe lacks, so it may get further.
-        let may_read = probed.outlook.has_sent || probed.heard.lacks.contains_key(BACK_END);
-        call = probed.heard.refused.filter(|_| !may_read);
-        if call.is_none() {
-            break;
-        }
+        let may_read =
+            (outlook.has_sent && !outlook.is_unread) || heard.lacks.contains_key(BACK_END);
+        calls.push(heard.refused.filter(|_| !may_read));
     }
-    Ok(call)
+    let of_one_port = calls.iter().flatten().find(|it| runs_program(**it) && idle.is_none());
+    let of_all_ports = calls.iter().copied().reduce(Option::and).flatten();
+    Ok(of_one_port.copied().or(of_all_ports))
+}
+
+fn runs_program(call: u32) -> bool {
+    [libc::SYS_execve, libc::SYS_execveat].contains(&call.into())
 }
 
 impl Lessons {
@@ -264,7 +270,7 @@ impl Lessons {
 
 /// Describes a refused call. A machine that compiles C has the names.
 fn needs(call: u32) -> String {
-    if [libc::SYS_execve, libc::SYS_execveat].contains(&call.into()) {
+    if runs_program(call) {
         return "needs another program".into();
     }
     let header =
