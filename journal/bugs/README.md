@@ -138,8 +138,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-284, verdict-370 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
 | verdict-381 | [`accept` never times out in the sandbox](accept-times-out.md) |
 | verdict-382 | [Evidence holds another client's value if the server checks its form](value-of-a-checked-form.md) |
-| verdict-383, verdict-404, verdict-371 | [Some results of sockets and files still differ in the sandbox](sockets-and-files-that-differ.md) |
-| verdict-421 | [A file that a replay makes is on another device than its neighbours](files-on-two-devices.md) |
 | verdict-450 | [An attack gets no signature if its request calls `shm_open` or `sem_open`](request-opens-shared-memory.md) |
 | verdict-451 | [A harmless request is `unchecked` if it calls `stat` on its log, or `realpath` on a missing path](harmless-look-at-a-missing-path.md) |
 
@@ -861,6 +859,10 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-420 | [A replay's first thread makes `dlerror` forget](first-thread-clears-an-error.md) |
 | W9 | [A host starts on a forged block that its snapshot covers](forged-block-under-a-snapshot.md) |
 | W10 | [One revocation leaves a bug blocked if two variants were detected at once](two-names-at-once.md) |
+| verdict-383, verdict-404, verdict-371 | [Some results of sockets and files still differ in the sandbox](sockets-and-files-that-differ.md) |
+| verdict-421 | [A file that a replay makes is on another device than its neighbours](files-on-two-devices.md) |
+| sandbox-500 | [A server whose worker is another program was called protected](worker-is-another-program.md) |
+| sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |

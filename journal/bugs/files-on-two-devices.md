@@ -1,6 +1,6 @@
 # A file that a replay makes is on another device than its neighbours
 
-Ids: verdict-421. Open.
+Ids: verdict-421. Fixed.
 
 **Found by** an independent test of [the fix for a written file's inode](sockets-and-files-that-differ.md).
 
@@ -8,6 +8,6 @@ Ids: verdict-421. Open.
 
 **Cause.** A new file lives in memory, and shows that device. The folder's differed before that fix too. The packed file's differs only since, because it now keeps its first device.
 
-**Why it is open.** No fix has been tried. A new file could show the bundle's device, but would then need an inode that no packed file has, and that is no longer in print than a real one. The earlier fix stays: of 31 comparisons with the live server, it mended ten of inodes and devices, and broke this one.
+**Fix.** A new file shows the bundle's device, and an inode from 2^30 up, in `stat` and in its folder's listing. That has ten digits, as the inodes of new folders already had, and as a large disk's do. A stored build needs `cordon upgrade`.
 
-**Test.** `testing/known-bugs/run verdict-421`, an expected failure.
+**Test.** `testing/known-bugs/run verdict-421`, and `kernel.rs` in the replay's tests.

@@ -1,6 +1,6 @@
 # Some results of sockets and files still differ in the sandbox
 
-Ids: verdict-383, verdict-404. Fixed. Ids: verdict-371. Open.
+Ids: verdict-383, verdict-404, verdict-371. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -12,6 +12,14 @@ Ids: verdict-383, verdict-404. Fixed. Ids: verdict-371. Open.
 
 **Wrong at first, verdict-404.** Those numbers were kept with the file's name, so an open file lost them when it was deleted or replaced. An independent test of the fix got a false signature from that. They are now kept with each copy.
 
-**What remains, verdict-371.** Of 80 such comparisons, these also had a fault in the replay alone: `getsockname` of a bound address or path, the file of a bound Unix socket, a second `bind` of one port, a connection or a datagram to the server's own socket, a datagram of 70,000 bytes, `SO_RCVLOWAT`, invalid values of TCP's options, `shm_nattch` after a fork, a thread's processor time across a sleep, `readlink` of `/proc/self/fd`, and `pthread_getattr_np` of the first thread. No fix has been tried for them.
+**What remained, verdict-371.** Of 80 such comparisons, these also had a fault in the replay alone: `getsockname` of a bound address or path, the file of a bound Unix socket, a second `bind` of one port, a connection or a datagram to the server's own socket, a datagram of 70,000 bytes, `SO_RCVLOWAT`, invalid values of TCP's options, `shm_nattch` after a fork, a thread's processor time across a sleep, `readlink` of `/proc/self/fd`, and `pthread_getattr_np` of the first thread.
 
-**Test.** The cases `sockets_and_files_that_differ.py` and `unlinked_file_changes_its_inode.py`. The expected failure is `rarer_results_that_differ.py`.
+**Its fix.** A result is imitated where that is short, and otherwise no later crash counts. Doubt alone was not enough for addresses, since nearly every server asks for one, and would lose its signatures for null pointers.
+
+| Now as on Linux | Later crashes do not count |
+|---|---|
+| Bound and dialled addresses, a second `bind` or `listen` with the rules of `SO_REUSEADDR` and `SO_REUSEPORT`, a Unix socket's file, the size of a datagram, invalid options, processor time | A connection or datagram to the server's own socket, `SO_RCVLOWAT`, `shm_nattch` after a fork, `readlink` in `/proc`, `/proc/self/maps` |
+
+Replaying on the real kernel instead was tried by a reviewer. It would have closed 5 of 138 open bugs, doubled the system calls in reach, and not started under the package's unit. So the real kernel only tests the sandbox.
+
+**Test.** The cases `sockets_and_files_that_differ.py` and `unlinked_file_changes_its_inode.py`. Also `rarer_results_that_differ.py`, and `kernel.rs` in the replay's tests, which runs 41 cases on the real kernel and in a replay. With 0.3.0, 29 of them are false faults.
