@@ -49,4 +49,4 @@ def case():
     assert detector.server.serves(b"-ada") and not detector.server.serves(b"-" + b"A" * 40)
     wait_for(lambda: '"event":"unreproduced"' in detector.host.said())
     said = detector.host.said()
-    expect("buffer-overflow" in said and "heap-buffer-overflow" not in said, "the overrun is not said to be of the heap")
+    expect("buffer-overflow" in said and "heap-buffer-overflow" not in said, "the heap is not blamed")

@@ -1,6 +1,8 @@
 /* A correct server that crashes unless each call has the result that Linux gives. A request is the line number of a case,
  * and a byte that says whether to overrun a block afterwards. With a number as its argument, it runs that case at once. */
+#ifndef _GNU_SOURCE
 #define _GNU_SOURCE
+#endif
 #include <arpa/inet.h>
 #include <dirent.h>
 #include <errno.h>
@@ -25,8 +27,10 @@
 #include <time.h>
 #include <unistd.h>
 
+/* A call that fails is meant to end in a null pointer. */
+// NOLINTBEGIN(clang-analyzer-*)
 static volatile long sink;
-#define CHECK(holds) ((holds) ? 0 : (sink = *(volatile char *)0))
+#define CHECK(holds) ((holds) ? 0 : (sink = *(volatile long *)0))
 #define FAILS(call, error) CHECK((call) == -1 && errno == (error))
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
 /* The sandbox must run this case as Linux does. */
@@ -150,3 +154,4 @@ int main(int count, char **words) {
         close(client);
     }
 }
+// NOLINTEND(clang-analyzer-*)
