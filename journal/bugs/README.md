@@ -778,6 +778,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-25 | [Ordinary traffic makes a detector lose an attack](attack-behind-other-clients.md) |
 | verdict-27 | [The sandbox hands out descriptors beyond its stated limit](descriptors-beyond-the-limit.md) |
 | verdict-28 | [A harness's request is clean while its thread is still at work](harness-thread-cut-off.md) |
+| | [A crash in a library was signed under an innocent function's name](crash-blamed-on-another-access.md) |
 | verdict-30 | [An innocent request becomes the evidence in place of the attack](short-read-as-evidence.md) |
 | verdict-31 | [A blocking lock on a file never waits in a replay](blocking-lock-never-waits.md) |
 | verdict-33 | [A fault that comes 2 s after the last read gets no signature](wait-before-the-fault.md) |

@@ -180,6 +180,19 @@ void keepApart(BasicBlock &block) {
     bookkeeping(builder.CreateCall(nothing))->setDoesNotThrow();
 }
 
+// Emits a `struct cordon_access` for each key. Its place is `function`'s start if that is given, and otherwise a label
+// across which the back end moves no access.
+void emitLabel(Instruction *before, ArrayRef<uint64_t> keys, Function *function = nullptr) {
+    const std::string label = ".Lcordon${:uid}", place = function ? "${0:p}" : label;
+    std::string text = label + ":\n.pushsection " + AccessesSection + ",\"ao?\",@progbits," + label + "\n";
+    for (uint64_t key : keys) text += ".long " + place + " - .\n.quad 0x" + utohexstr(key) + "\n";
+    IRBuilder<> builder(before);
+    const SmallVector<Value *, 1> operands(function ? 1 : 0, function);
+    auto *type = FunctionType::get(builder.getVoidTy(), SmallVector<Type *, 1>(operands.size(), builder.getPtrTy()), false);
+    auto *code = InlineAsm::get(type, text + ".popsection", function ? "^Ws" : "", true);
+    bookkeeping(builder.CreateCall(code, operands))->setDoesNotThrow();
+}
+
 } // namespace
 
 SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) const {
@@ -318,6 +331,7 @@ void Checker::run() {
     for (BasicBlock *block : blocks) keepApart(*block);
     if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return isRealCall(*each); }))
         checkDepth();
+    emitLabel(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), CORDON_ACCESS_IS_NO_CALL | CORDON_ACCESS_ENDS, &function);
 }
 
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
@@ -536,16 +550,16 @@ void Checker::noteElements(CallBase &call) {
     }
 }
 
-// The back end moves no access across this label. See `struct cordon_access`.
 void Checker::labelForCrashes(Instruction &access) {
-    std::string text = ".Lcordon${:uid}:\n.pushsection " + std::string(AccessesSection) +
-                       ",\"ao?\",@progbits,.Lcordon${:uid}\n";
-    for (const Site &site : sites.of(access)) {
-        text += ".long .Lcordon${:uid} - .\n.quad " + utostr(sites.publish(site)) + "\n";
-    }
-    IRBuilder<> builder(&access);
-    auto *label = InlineAsm::get(FunctionType::get(builder.getVoidTy(), false), text + ".popsection", "", true);
-    bookkeeping(builder.CreateCall(label))->setDoesNotThrow();
+    auto label = [&](Instruction *before, uint64_t flags) {
+        SmallVector<uint64_t, 1> keys;
+        for (const Site &site : sites.of(access)) keys.push_back(sites.publish(site) | flags);
+        emitLabel(before, keys);
+    };
+    auto *call = dyn_cast<CallBase>(&access);
+    label(&access, call ? 0 : CORDON_ACCESS_IS_NO_CALL);
+    if (call && !call->isMustTailCall() && labelledCalls.insert(call).second)
+        label(afterCall(*call), CORDON_ACCESS_IS_NO_CALL | CORDON_ACCESS_ENDS);
 }
 
 // With these flags, the mask has CORDON_FOLLOWS_SCOPES if everything is watched or a signature names the call.

@@ -67,6 +67,7 @@ private:
     Sites &sites;
     Unit &unit;
     llvm::DenseMap<llvm::Value *, llvm::WeakTrackingVH> bases;
+    llvm::SmallPtrSet<llvm::CallBase *, 16> labelledCalls;
 };
 
 } // namespace cordon

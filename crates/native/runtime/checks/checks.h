@@ -459,8 +459,10 @@ extern bool cordon_has_poison;
 /* Takes an access that lies inside a live object. */
 void cordon_check_poison(const struct cordon_site *site, const char *address, size_t bytes, bool write);
 
-/* ---- crashes.c */
+/* ---- crashes.c and crash_sites.c */
 
+/* The key of the access that the processor has refused, or 0 if that is no checked access. */
+uint64_t cordon_site_of_crash(const greg_t *registers);
 /* Takes a fault that is about to cause `signal`. If the program may recover, it waits for `cordon_check_crash`. */
 void cordon_foresee_crash(struct cordon_fault fault, int signal);
 

@@ -9,11 +9,6 @@
 
 #pragma weak cordon_replay_crash
 
-/* How many of the runtime's own frames may lie between a checked call and its crash. */
-enum { FRAMES_MAX = 4 };
-/* The most code that an access takes, with its entry in the undo log and the neighbours that share its check. */
-enum { ACCESS_CODE_BYTES_MAX = 512 };
-
 /* The crash that the program's own handler is dealing with. */
 static __thread struct cordon_fault pending;
 /* Whether a check has named it, and whether a replay has been told of it. */
@@ -39,42 +34,10 @@ void cordon_foresee_crash(struct cordon_fault fault, int signal) {
     cordon_raise(fault, false);
 }
 
-/* Returns the key of the last access that begins at or before `code`, or 0. */
-static uint64_t site_at(uintptr_t code) {
-    const struct cordon_access *searched = NULL;
-    uint64_t key = 0, least = ACCESS_CODE_BYTES_MAX;
-    for (const struct cordon_unit *unit = cordon_units; unit; searched = unit->accesses_start, unit = unit->next) {
-        if (unit->accesses_start == searched) continue;
-        for (const struct cordon_access *access = unit->accesses_start; access < unit->accesses_end; access++) {
-            uint64_t gap = code - ((uintptr_t)access + access->distance);
-            if (gap > least || (gap == least && !(roles_of(access->key) & SITE_OF_WILD))) continue;
-            least = gap;
-            key = access->key;
-        }
-    }
-    return key;
-}
-
-/* The C library's string functions have no frame, and the runtime's functions keep frame pointers. */
-static uint64_t site_of_crash(const greg_t *registers) {
-    const uintptr_t *below = (uintptr_t *)registers[REG_RSP], *frame = (uintptr_t *)registers[REG_RBP];
-    uint64_t key = site_at(registers[REG_RIP]);
-    /* If the stack itself has run out, it cannot be read. */
-    if (key || (uintptr_t)registers[REG_CR2] - (uintptr_t)below + PAGE_BYTES < 2UL * PAGE_BYTES) return key;
-    key = site_at(*below - 1);
-    /* A library may keep anything in the frame pointer's register. */
-    for (int depth = 0; !key && depth < FRAMES_MAX && (uintptr_t)frame - (uintptr_t)below < PAGE_BYTES; depth++) {
-        key = site_at(frame[1] - 1);
-        below = frame;
-        frame = (uintptr_t *)frame[0];
-    }
-    return key;
-}
-
 static struct cordon_fault refused_access(const greg_t *registers) {
     enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2, PAGE_FAULT_FETCHES = 16 };
     bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;
-    struct cordon_fault fault = {.kind = CORDON_WILD, .site = site_of_crash(registers), .write = write};
+    struct cordon_fault fault = {.kind = CORDON_WILD, .site = cordon_site_of_crash(registers), .write = write};
     const char *address = (const char *)registers[REG_CR2];
     struct object request;
     /* A call through a spoiled pointer lands there only by the luck of one start-up's addresses. */

@@ -67,8 +67,12 @@ enum { CORDON_SCOPES_MAX = 64 };
 /* The place in the machine code where a checked access begins. Merged sites have a record each. */
 struct __attribute__((packed)) cordon_access {
     int32_t distance; /* From this record. */
-    uint64_t key;
+    uint64_t key;     /* It is 0 at the start of a function, and may have the bits below. */
 };
+/* No checked call is made from here up to the next record, so a crash in another function is not this access's. */
+#define CORDON_ACCESS_IS_NO_CALL (1UL << 62)
+/* The record only ends the reach of the one before, and gives way to any other at its place. */
+#define CORDON_ACCESS_ENDS (1UL << 63)
 
 enum cordon_site_flag {
     CORDON_SITE_WRITES = 1,

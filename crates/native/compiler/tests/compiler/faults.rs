@@ -271,3 +271,17 @@ fn random_programs_compute_the_same_and_never_fault() {
         assert_eq!(plain, checked, "seed {seed}");
     }
 }
+
+#[test]
+fn a_crash_in_an_unchecked_library_is_not_blamed_on_another_access() {
+    let shared = "-L. -l:library.so -Wl,-rpath,$ORIGIN";
+    for (level, library) in [("-O0", "library.o"), ("-O2", "library.o"), ("-O2", shared)] {
+        let folder = Folder::new();
+        folder.run("clang-19 -O2 -fPIC -c crashing_library.c -o library.o");
+        folder.run("clang-19 -shared library.o -o library.so");
+        let program = folder.build(&format!("{level} library_crashes.c {library}"));
+        for case in program.cases() {
+            assert!(program.crashes(&case, Armed::Fully), "{case}, {level} {library}");
+        }
+    }
+}

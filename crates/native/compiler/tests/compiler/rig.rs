@@ -121,6 +121,11 @@ impl Program {
         self.output(case, armed).status.success()
     }
 
+    /// Whether a signal ends the case before any fault is raised.
+    pub fn crashes(&self, case: &str, armed: Armed) -> bool {
+        self.output(case, armed).status.code().is_none()
+    }
+
     /// Returns the case's first fault, if it has one.
     #[track_caller]
     pub fn run(&self, case: &str, armed: Armed) -> Option<Fault> {
