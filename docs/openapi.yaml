@@ -90,7 +90,7 @@ paths:
         "415": { $ref: "#/components/responses/Refused" }
         "422":
           $ref: "#/components/responses/Refused"
-          description: "`not_an_exploit`: a finished replay tripped nothing. `revoked`: it tripped only revoked bugs. `unchecked`: the input used up its budget, ended the program or needed something that the sandbox lacks, so it may be an exploit"
+          description: "`not_an_exploit`: a finished replay tripped nothing, or in a real server only read up to 8 bytes outside an object. `revoked`: it tripped only revoked bugs. `unchecked`: the input used up its budget, ended the program or needed something that the sandbox lacks, so it may be an exploit"
         "429": { $ref: "#/components/responses/Later" }
   /v1/log:
     get:

@@ -103,6 +103,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 
 ## Real programs
 
+- [Short reads](short-reads.md): a read of up to 8 bytes outside an object finds zeros, and no member signs it.
 - [Real builds](real-builds.md): large programs, system calls, and calls through cast function pointers.
 - [Memory pools](pools.md): a block from a declared pool allocator is an object of its own.
 

@@ -154,6 +154,7 @@ private:
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         Function *below = gaps.note(copy, frame, names.sites, unit);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), followsUnknowns);
+        clearMargins(copy, frame);
         rooms.note(copy, frame);
         joinFrame(copy, frame);
         return below;
@@ -170,6 +171,7 @@ private:
         const bool livesLong = waits.livesLong(original);
         Variables ownFrame;
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
+        clearMargins(original, ownFrame);
         if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame);
             resumed.function) {
             indirectCalls.expose(*resumed.function);
@@ -187,6 +189,8 @@ private:
         if (livesLong) {
             publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit,
                          /*isChecked=*/false);
+        } else {
+            clearSizedMargins(original);
         }
         if (!ownFrame.empty()) joinFrame(original, ownFrame);
         guardPoolHooks(original);

@@ -8,6 +8,7 @@
 #include "llvm/IR/PatternMatch.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
+#include "cordon_formats.h"
 #include "harness.h"
 #include "sharing.h"
 
@@ -119,6 +120,30 @@ void pad(AllocaInst &variable, uint64_t offset, Value *bytes, Instruction *befor
     variable.setAlignment(std::max(variable.getAlign(), Align(CORDON_GRANULE)));
 }
 
+void storeMargins(IRBuilder<> &builder, Value *storage, uint64_t offset, Value *bytes) {
+    Value *zeros = builder.getIntN(8 * CORDON_SHORT_READ_BYTES, 0);
+    for (Value *at : {cast<Value>(builder.getInt64(offset - CORDON_SHORT_READ_BYTES)), builder.CreateAdd(bytes, builder.getInt64(offset))}) {
+        Value *margin = builder.CreateGEP(builder.getInt8Ty(), storage, at);
+        bookkeeping(builder.CreateAlignedStore(zeros, margin, Align(1), /*isVolatile=*/true));
+    }
+}
+
+uint64_t marginBefore(const AllocaInst &variable) { return alignTo(CORDON_SHORT_READ_BYTES, variable.getAlign()); }
+
+Value *bytesOf(IRBuilder<> &builder, AllocaInst &variable) {
+    const uint64_t elementBytes = variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
+    return builder.CreateMul(builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty()), builder.getInt64(elementBytes));
+}
+
+SmallVector<IntrinsicInst *> scopeMarksOf(Value &address) {
+    SmallVector<IntrinsicInst *> marks;
+    for (User *user : address.users()) {
+        if (isa<GetElementPtrInst>(user)) append_range(marks, scopeMarksOf(*user));
+        if (auto *mark = dyn_cast<IntrinsicInst>(user); mark && mark->isLifetimeStartOrEnd()) marks.push_back(mark);
+    }
+    return marks;
+}
+
 bool returnsAfterJump(const CallBase &call) {
     StringRef name = call.getCalledOperand()->getName().ltrim('_');
     return (name == "setjmp" || name == "sigsetjmp") && call.getType()->isIntegerTy();
@@ -228,7 +253,7 @@ public:
         builder.SetInsertPoint(&variable);
         Value *count = builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty());
         const uint64_t elementBytes = variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
-        Value *bytes = builder.CreateMul(count, builder.getInt64(elementBytes));
+        Value *bytes = bytesOf(builder, variable);
         if (isChecked) {
             Constant *site = unit.addSite(sites.publish(sites.ofVariable(variable)), 0, CORDON_SITE_STATIC);
             Value *wraps = builder.CreateICmpUGT(count, builder.getInt64(UINT64_MAX / std::max<uint64_t>(elementBytes, 1)));
@@ -245,6 +270,7 @@ public:
         Instruction *next = variable.getNextNode();
         pad(variable, paddingBefore(variable), builder.CreateAdd(bytes, padding), next);
         builder.SetInsertPoint(next);
+        if (!isHarness()) storeMargins(builder, &variable, paddingBefore(variable), bytes);
         add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)},
             isa<Constant>(count) ? 0 : cordon_array_trait(0), &variable, bytes, loadMask());
     }
@@ -373,6 +399,49 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
     }
     nameOccupants(function, variables);
     return variables;
+}
+
+void clearMargins(Function &function, Variables &padded) {
+    // A harness speaks for programs that have no margins.
+    if (isHarness()) return;
+    for (Instruction *instruction : to_vector(make_pointer_range(function.getEntryBlock()))) {
+        auto *storage = dyn_cast<AllocaInst>(instruction);
+        if (!storage || !storage->isStaticAlloca() || reachOf(*storage) == Reach::FixedOffsets) continue;
+        Variable unlisted;
+        unlisted.hasElements = hasElements(storage->getAllocatedType()) || storage->isArrayAllocation();
+        Variable &variable = padded.contains(storage) ? padded[storage] : unlisted;
+        if (!variable.hasElements) continue;
+        IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+        SmallVector<IntrinsicInst *> marks = scopeMarksOf(*storage);
+        if (!variable.isPublished) {
+            variable.bytes = *storage->getAllocationSize(function.getDataLayout());
+            variable.offset = marginBefore(*storage);
+            ConstantInt *bytes = builder.getInt64(variable.offset + variable.bytes + CORDON_SHORT_READ_BYTES);
+            pad(*storage, variable.offset, bytes, &*builder.GetInsertPoint());
+            for (IntrinsicInst *mark : marks) mark->setArgOperand(0, bytes), mark->setArgOperand(1, storage);
+        }
+        // Another variable may have the place until this one's scope starts.
+        erase_if(marks, endsScope);
+        if (marks.empty()) storeMargins(builder, storage, variable.offset, builder.getInt64(variable.bytes));
+        for (IntrinsicInst *mark : marks) {
+            builder.SetInsertPoint(mark->getNextNode());
+            storeMargins(builder, storage, variable.offset, builder.getInt64(variable.bytes));
+        }
+    }
+}
+
+void clearSizedMargins(Function &function) {
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
+        auto *storage = dyn_cast<AllocaInst>(instruction);
+        if (!storage || storage->isStaticAlloca() || isHarness()) continue;
+        IRBuilder<> builder(storage);
+        Value *bytes = bytesOf(builder, *storage);
+        const uint64_t offset = marginBefore(*storage);
+        Instruction *next = storage->getNextNode();
+        pad(*storage, offset, builder.CreateAdd(bytes, builder.getInt64(offset + CORDON_SHORT_READ_BYTES)), next);
+        builder.SetInsertPoint(next);
+        storeMargins(builder, storage, offset, bytes);
+    }
 }
 
 void publishFrame(Instruction *start, Variables &variables, Sites &sites, Unit &unit, bool isChecked) {

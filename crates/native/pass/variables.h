@@ -45,6 +45,12 @@ void gatherAllocas(llvm::Function &function);
 // where the pointers that it inherits lead.
 Variables padFrame(llvm::Function &function, const Sites &sites, bool isResumable);
 
+// Keeps zeros on both sides of each array in the frame, so that a short read shows nothing of its neighbours or of earlier
+// calls. Those of `padded` that are published have room for that already. In a copy, this comes after the checks.
+void clearMargins(llvm::Function &function, Variables &padded);
+// The same for the arrays whose sizes are not constant, in a function that does not publish them.
+void clearSizedMargins(llvm::Function &function);
+
 // Makes a function keep the runtime's list of stack variables up to date. `start` is where its variables exist.
 void publishFrame(llvm::Instruction *start, Variables &variables, Sites &sites, Unit &unit, bool isChecked);
 

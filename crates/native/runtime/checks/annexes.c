@@ -47,6 +47,7 @@ static __attribute__((noinline)) void open_annex(struct slot parent, struct anne
     struct annex *annex = cordon_allocate_annex(bytes), *none = NULL;
     if (!annex) return;
     *annex = (struct annex){.bytes = bytes, .used = sizeof *annex, .parent_bytes = block_bytes(parent)};
+    clear_margin((char *)(annex + 1));
     cordon_undo_save((void *)link, sizeof(void *));
     if (__libc_single_threaded) {
         *link = annex;
@@ -106,6 +107,10 @@ char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, stand_in_alignment(block, bytes));
     if (LIKELY(from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece_at(annex, count))) {
         *piece_at(annex, count) = (struct piece){room - (char *)annex, bytes, from, false, origin};
+        /* The margin before it is often that of the previous piece, where a tolerated write may have stored something. */
+        const size_t spare = room - ((char *)annex + annex->used + PIECE_PADDING);
+        clear_margin(room - smaller(spare, PIECE_PADDING));
+        clear_margin(room + bytes);
         annex->used = room + bytes - (char *)annex;
         __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
     } else {

@@ -4,6 +4,7 @@
 #ifndef CORDON_CHECKS_HEAP_H
 #define CORDON_CHECKS_HEAP_H
 
+#include "cordon_formats.h"
 #include "cordon_units.h"
 #include "platform.h"
 
@@ -84,6 +85,10 @@ static inline unsigned class_for(size_t bytes) {
  * `benign/` tolerates it, so an unwatched block must have no less room. */
 static inline size_t last_plain_byte(size_t bytes) { return bytes < 16 ? 23 : bytes + 7; }
 
+/* A short read goes ahead on every server and can get no signature, so it must find nothing that an earlier block left in
+ * the slot. The margin before a block needs no clearing, since no block has the last bytes of a slot. */
+static inline void clear_margin(char *start) { __builtin_memset(start, 0, CORDON_SHORT_READ_BYTES); }
+
 static inline bool in_heap(const void *address) { return (uintptr_t)address - cordon_heap_start < cordon_heap_bytes; }
 
 static inline bool in_ordinary_slot(const void *address) {
@@ -150,7 +155,18 @@ static inline void *take_cached_block(size_t bytes, uint32_t origin) {
     size_t index = bin->slots[--bin->count];
     char *slots = cordon_regions[PLAIN_REGIONS + size_class].slots;
     ((uint32_t *)slots)[~index] = origin | (size_class * 16 + 15 - bytes) << SLACK_SHIFT | BLOCK_LIVE;
-    return slots + index * (size_class + 1) * 16;
+    char *block = slots + index * (size_class + 1) * 16;
+    clear_margin(block + bytes);
+    return block;
+}
+
+/* Comes before a block changes its size in its slot. What it had, and its old margin, keep their bytes as they would in the C
+ * library's heap, since a tolerated access may use them. */
+static inline void move_margin(struct slot slot, size_t bytes) {
+    const size_t kept = block_bytes(slot) + CORDON_SHORT_READ_BYTES;
+    char *block = slot_start(slot);
+    if (bytes >= kept) return clear_margin(block + bytes);
+    for (size_t at = kept; at < bytes + CORDON_SHORT_READ_BYTES; at++) block[at] = 0;
 }
 
 static inline void recycle_slot(struct slot slot) {

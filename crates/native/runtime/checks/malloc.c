@@ -147,6 +147,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     if (!slot.index || slot_start(slot) != block) cordon_give_up("realloc(): invalid pointer\n");
     bool fits = bytes <= BLOCK_BYTES_MAX && slot.region == &cordon_regions[PLAIN_REGIONS + class_for(last_plain_byte(bytes))];
     if (fits && slot_state(slot) == BLOCK_LIVE && !cordon_mode) {
+        move_margin(slot, bytes);
         set_tag(slot, bytes, cordon_origin, BLOCK_LIVE);
         return block;
     }

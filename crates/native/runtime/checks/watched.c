@@ -90,6 +90,7 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
     /* The padding before a watched slot is never cleared, and a one-way slot starts out marked all over. */
     bool is_first_use = !is_one_way(slot) && !*slot_tag(slot);
     char *block = slot_start(slot);
+    if (*slot_tag(slot) && !cordon_harness) clear_margin(block + bytes);
     set_tag(slot, bytes, origin, watched ? BLOCK_MARKED : BLOCK_LIVE);
     if (watched) {
         size_t marked = smaller(slot.region->slot_bytes, bytes + (is_one_way(slot) ? CORDON_GRANULE : PAGE_BYTES));
@@ -118,6 +119,7 @@ static inline void *take_cached_watched(size_t bytes, uint32_t origin) {
         __builtin_prefetch(next + slot_bytes - 1);
     }
     cordon_shadow_fit(slots + index * slot_bytes, bytes, slot_bytes);
+    clear_margin(slots + index * slot_bytes + bytes);
     return slots + index * slot_bytes;
 }
 
@@ -194,6 +196,8 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (!fits || cordon_undo_enlargement(origin_key(origin))) return false;
     size_t kept = round_down(smaller(bytes, block_bytes(slot)), CORDON_GRANULE);
     if (cordon_undo_open()) log_tag(slot, watched);
+    cordon_undo_save(slot_start(slot) + bytes, CORDON_SHORT_READ_BYTES);
+    if (!cordon_harness) move_margin(slot, bytes);
     set_tag(slot, bytes, origin, slot_state(slot));
     if (watched) {
         cordon_shadow_clear(slot_start(slot) + kept, bytes - kept);

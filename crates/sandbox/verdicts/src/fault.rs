@@ -33,7 +33,12 @@ impl Fault {
 impl std::fmt::Display for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let access = if self.write { "write" } else { "read" };
-        write!(f, "{} in {} at {}:{}", self.kind, self.function, self.file, self.line)?;
+        match self.function.is_empty() && self.file.is_empty() {
+            true => write!(f, "{} in code that the build lacks", self.kind)?,
+            false => {
+                write!(f, "{} in {} at {}:{}", self.kind, self.function, self.file, self.line)?
+            }
+        }
         match &self.object {
             Some(object) if self.extent > 0 => {
                 write!(f, ": a {access} to byte {} outside {object}", self.extent)

@@ -241,7 +241,11 @@ impl Program {
             if let Some((own, same)) = pair
                 && !self.are_two_bugs((own, ours), other, (same, theirs))?
             {
-                Elsewhere::Named(same.bug)
+                // A short read can get no signature under its new name.
+                match outcome.short_reads.contains(&same.bug) {
+                    true => Elsewhere::OtherRead,
+                    false => Elsewhere::Named(same.bug),
+                }
             } else if let Some(fault) = new.iter().find(|it| outcome.reportable.contains(&it.bug)) {
                 Elsewhere::OtherBug(fault.bug)
             } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {

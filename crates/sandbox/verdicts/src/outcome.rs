@@ -15,6 +15,8 @@ pub struct Outcome {
     /// tripped. These are all of `bugs` except the reads that the service has not asked for, and
     /// the faults that depend on a guess, or on a date that evidence cannot carry.
     pub reportable: Vec<BugId>,
+    /// Those of a real server's `bugs` that are only short reads, which no member confirms.
+    pub short_reads: Vec<BugId>,
     /// The faults that a signature can block. The guard leaves out one that comes only of the years that
     /// seem to pass after start-up.
     pub faults: Vec<Tripped>,

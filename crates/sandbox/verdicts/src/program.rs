@@ -153,6 +153,12 @@ impl Program {
         replay!(self.finds(evidence, bug, Role::Member))
     }
 
+    /// Whether this is evidence for a signature that the log has already. Unlike [`Program::confirms`], it accepts a
+    /// server's short read, which members signed before version 0.4.
+    pub fn backs(&self, evidence: &[u8], bug: BugId) -> Result<bool, Error> {
+        replay!(self.backs(evidence, bug))
+    }
+
     /// The faults that some evidence trips, in the order in which they first occur.
     pub fn explain(&self, evidence: &[u8]) -> Result<Vec<Fault>, Error> {
         replay!(self.explain(evidence))

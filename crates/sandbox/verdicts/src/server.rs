@@ -110,7 +110,7 @@ impl Server {
     }
 
     pub fn run(&self, evidence: &[u8]) -> Result<Outcome, Error> {
-        Ok(outcome(&self.replay_evidence(evidence, Role::Member)?, None))
+        Ok(servers_outcome(&self.replay_evidence(evidence, Role::Member)?))
     }
 
     pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
@@ -139,13 +139,16 @@ impl Server {
     ) -> Result<Outcome, Error> {
         let budget = self.budget(request.len(), Role::Witness);
         let (transcript, judged) = replay(&self.sandbox, &Bytes::copy_from_slice(request), budget);
-        Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(judged)?, None) })
+        Ok(Outcome {
+            transcript: Some(transcript.encode()),
+            ..servers_outcome(&available(judged)?)
+        })
     }
 
     fn detect(&self, transcript: &Transcript) -> Result<Outcome, Error> {
         let evidence = transcript.encode();
         let judged = self.replay(transcript, evidence.len(), Role::Witness)?;
-        Ok(Outcome { transcript: Some(evidence), ..outcome(&judged, None) })
+        Ok(Outcome { transcript: Some(evidence), ..servers_outcome(&judged) })
     }
 
     pub fn proves(&self, evidence: &[u8], bug: BugId) -> Result<bool, Error> {
@@ -154,39 +157,55 @@ impl Server {
 
     /// Whether the evidence trips a fault with exactly this name. A name that only covered the fault
     /// could have any site or object as its other half.
+    ///
+    /// A short read does not count. Servers let it through and it shows them only zeros, so a signature for it would
+    /// do nothing but drop the legitimate requests that make it.
     pub fn finds(&self, evidence: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
+        self.trips(evidence, role, |fault| fault.name.id() == bug && !fault.is_short_read())
+    }
+
+    pub fn backs(&self, evidence: &[u8], bug: BugId) -> Result<bool, Error> {
+        self.trips(evidence, Role::Member, |fault| fault.name.id() == bug)
+    }
+
+    fn trips(
+        &self,
+        evidence: &[u8],
+        role: Role,
+        is_claimed: impl Fn(&cordon_native::Fault) -> bool,
+    ) -> Result<bool, Error> {
         // Evidence that is not a transcript trips nothing on any host.
         let Ok(transcript) = Transcript::decode(Bytes::copy_from_slice(evidence)) else {
             return Ok(false);
         };
         let budget = self.budget(evidence.len(), role);
-        let judged = self.sandbox.judge_claim(&transcript, budget, |it| it.name.id() == bug);
+        let judged = self.sandbox.judge_claim(&transcript, budget, &is_claimed);
         let Judged { verdict, end } = available(judged)?;
-        self.weigh_claim(bug, &verdict, end, || {
+        self.weigh_claim(is_claimed, &verdict, end, || {
             Ok(self.sandbox.judge_past_writes(&transcript, budget))
         })
     }
 
-    /// Says whether a replay shows `bug`, or shows that the claim is false. `past_writes` repeats the replay with
+    /// Says whether a replay shows the bug that `is_claimed`, or shows that the claim is false. `past_writes` repeats the replay with
     /// every faulting write going ahead.
     ///
     /// A host's own replay has passed the writes that its log lifts. It may yet learn of another lift, so a bug behind
     /// any other write gets neither a vote nor blame. A program with no log only checks what hosts have signed.
     pub fn weigh_claim(
         &self,
-        bug: BugId,
+        is_claimed: impl Fn(&cordon_native::Fault) -> bool,
         verdict: &Verdict,
         end: End,
         past_writes: impl FnOnce() -> Result<Judged, Error>,
     ) -> Result<bool, Error> {
-        let has_bug = |verdict| faults(verdict, false).any(|fault| fault.name.id() == bug);
+        let has_bug = |verdict: &Verdict| faults(verdict, false).any(&is_claimed);
         match end {
             _ if has_bug(verdict) => Ok(true),
             End::Finished(_) => Ok(false),
             End::Unfinished(why) => Err(Error::Abstained(describe(why))),
             End::AtFault => {
                 let further = available(past_writes()?)?;
-                match faults(&further.verdict, false).any(|fault| fault.name.id() == bug) {
+                match has_bug(&further.verdict) {
                     true if self.sandbox.follows_lifts() => Err(Error::BehindWrite),
                     is_found => Ok(is_found),
                 }
@@ -312,6 +331,14 @@ pub(crate) fn faults(
         Verdict::Clean | Verdict::Abstained(_) => &[],
     };
     faults.iter().filter(move |fault| fault.far == far)
+}
+
+fn servers_outcome(judged: &Judged) -> Outcome {
+    let names = |is_short| {
+        let faults = faults(&judged.verdict, false).filter(|it| it.is_short_read() == is_short);
+        BTreeSet::from_iter(faults.map(|it| it.name.id()))
+    };
+    Outcome { short_reads: Vec::from_iter(&names(true) - &names(false)), ..outcome(judged, None) }
 }
 
 /// A faulting read is reportable only if `short_read_bytes` is set, and it is not within that of its object.

@@ -4,6 +4,7 @@ mod common;
 
 use std::sync::LazyLock;
 
+use cordon_native::{BugName, Class, Fault, Sides, SiteKey};
 use cordon_sandbox::{BugId, Elsewhere, Error, Outcome, Program};
 
 fn server() -> common::Loaded {
@@ -162,4 +163,26 @@ fn a_bug_is_followed_to_a_name_that_its_twin_had() {
     };
     let found = ["slots", "unrelated"].map(after_swap);
     assert!(matches!(found, [Elsewhere::Named(_), Elsewhere::OtherBug(_)]), "{found:?}");
+}
+
+#[test]
+fn no_witness_or_member_vouches_for_a_short_read_but_its_old_signature_keeps_its_evidence() {
+    let program = server();
+    for (at, is_short) in [(20, true), (27, true), (28, false)] {
+        let outcome = program.detect_request(&[b'r', at]).unwrap();
+        let (evidence, bug) = (outcome.evidence(&[b'r', at]).unwrap(), outcome.bugs[0]);
+        assert_eq!(outcome.short_reads.contains(&bug), is_short);
+        assert_eq!(program.proves(&evidence, bug).unwrap(), !is_short);
+        assert_eq!(program.confirms(&evidence, bug).unwrap(), !is_short);
+        assert!(program.backs(&evidence, bug).unwrap());
+    }
+}
+
+#[test]
+fn an_overrun_in_code_that_the_build_lacks_is_not_said_to_be_on_the_heap() {
+    let key = |number| SiteKey::new(number).unwrap();
+    let name = BugName { class: Class::Bounds, site: key(1), object: key(2) };
+    let fault = Fault { name, write: true, extent: 1, far: false, sides: Sides::After };
+    let described = server().describe(&fault).unwrap().to_string();
+    assert_eq!(described, "buffer-overflow in code that the build lacks");
 }

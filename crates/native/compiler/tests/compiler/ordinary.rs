@@ -191,3 +191,10 @@ fn a_child_of_vfork_installs_no_handler_in_its_parent() {
     );
     never_faults(&folder.build("-w -Wno-incompatible-pointer-types spawner.c"));
 }
+
+#[test]
+fn a_short_read_finds_only_zeros() {
+    for level in ["-O0", "-O2"] {
+        never_faults(&Program::build(&format!("{level} margins.c allocators.c")));
+    }
+}

@@ -74,7 +74,12 @@ impl Harness {
         } else {
             called.end
         };
-        self.weigh_claim(bug, &called.verdict, end, || self.past_writes(input, role, name))
+        let is_claimed = |fault: &NativeFault| fault.name == name;
+        self.weigh_claim(is_claimed, &called.verdict, end, || self.past_writes(input, role, name))
+    }
+
+    pub fn backs(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
+        self.finds(input, bug, Role::Member)
     }
 
     /// Seeks a fault in some evidence, with every faulting write going ahead.

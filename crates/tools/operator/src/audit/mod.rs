@@ -111,7 +111,7 @@ impl Auditor {
                 || entries
                     .any(|(_, then)| BackedCandidate::verify(candidate.clone(), then).is_ok());
             let Signature { build, bug } = candidate.signature;
-            match self.programs.get(&build).filter(|_| is_backed)?.confirms(&candidate.input, bug) {
+            match self.programs.get(&build).filter(|_| is_backed)?.backs(&candidate.input, bug) {
                 Ok(trips) => Some(trips),
                 // On a build of the retired engine, only the reports can be checked.
                 Err(Error::Retired) => Some(true),

@@ -159,7 +159,7 @@ pub(crate) fn has_true_copy(
 
 /// Whether `input` may be evidence for `bug`. On a build of the retired engine, only its reports can be checked.
 pub(crate) fn may_prove(program: &Program, input: &[u8], bug: BugId) -> bool {
-    program.is_retired() || program.confirms(input, bug).unwrap_or(false)
+    program.is_retired() || program.backs(input, bug).unwrap_or(false)
 }
 
 /// Loads the sandboxed copy of a build, to replay inputs on this machine.

@@ -1,0 +1,40 @@
+# A short read finds zeros, and gets no signature
+
+No witness or member confirms a server's read of up to 8 bytes outside its object. Every heap block, pool block and stack array has 8 zeros on each side, even in a dormant server. So such a read drops nobody and shows nothing.
+
+## The problem
+
+A tester found that the two halves of the old rule contradicted each other.
+
+- Servers let a short read through, and detectors never report it. But members confirmed it like any other fault, so one host could hand `services/depot/legit/sums` to the API and have every server drop that request. In one run that blocked 12,137 of 77,178 legitimate requests.
+- A scan that steps over its terminator is short on a detector, whose slot is fresh and zero. On a dormant host the slot held an earlier client's bytes, and the scan sent 25 of them.
+
+Refusing the signature alone would have left the leak with no remedy at all.
+
+## What was built
+
+| Where | Change |
+|---|---|
+| Witnesses and members | `Program::proves` and `confirms` ignore short reads. The API answers `not_an_exploit` |
+| Stored evidence | `Program::backs` still accepts them, for the audit, exports and hosts that fetch evidence. A signature of 0.3.0 stays in force until it is revoked |
+| Heap | One store of 8 zeros at each allocation. A slot always had 8 spare bytes, and its last 8 never belong to a block, so the margin before needs no store |
+| Pools | Two stores for each piece of an annex |
+| Stack | Two stores where the scope of an array starts, and up to 24 more bytes of frame, only if some access could leave the array |
+| Globals | Nothing. Their padding was zero already |
+
+## Options that were rejected
+
+- **Let a short read through even under a signature.** A signature that a long read has earned would then pass its own short variants, which are stopped today.
+- **Fill a detector's padding with other bytes than zero,** so that the scan becomes long and is signed. A legitimate request whose scan ends there by luck would be signed too.
+- **Clear the margin when `realloc` shrinks a block.** The C library leaves those bytes, and programs read them unawares. A tolerated read would change. So a block that shrinks can still show bytes that its owner never wrote, as it could before it shrank.
+- **Apply the rule to harnesses.** A harness speaks for programs that have no margins, so its short read may leak, and its owner decides with `short_read_bytes`.
+
+A stack variable that holds no array has no margin. Every scalar whose address is taken would pay two stores, and nothing scans one.
+
+## How far it takes K15
+
+It closes the half of K15 that reads: a harmless read of up to 8 bytes can no longer be signed. A harmless write that `benign/` lacks still is. The same rule cannot cover it, because the write replaces the zeros that make later reads harmless, and a write of one byte past the end is a common real bug.
+
+## Tests
+
+`a_short_read_finds_only_zeros` in `cordon-compiler`, of whose five cases four fail on 0.3.0, and `no_witness_or_member_vouches_for_a_short_read_but_its_old_signature_keeps_its_evidence` in `cordon-sandbox`.
