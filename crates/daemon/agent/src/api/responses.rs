@@ -65,7 +65,7 @@ pub(super) fn detected(service: &str, detection: DetectionOutcome) -> Response {
             refuse(StatusCode::UNPROCESSABLE_ENTITY, name, advice)
         }
         DetectionOutcome::NotAnExploit => {
-            let advice = "the input trips no fault, or only tolerated ones; \
+            let advice = "the input trips no fault, or only tolerated ones and short reads; \
                           `cordon service replay` shows what it does";
             refuse(StatusCode::UNPROCESSABLE_ENTITY, name, advice)
         }
