@@ -996,3 +996,10 @@ No second reader has checked these.
 |---|---|
 | Five tests in `enlarging.rs` and `rewinding.rs` expect `RanOn`, not `Rewound`, for an enlarged block or a failed allocation. `attack_counts_once.py` and the examples' drivers count `ran_on` with `blocked`, as they did under one name | Awaiting a second reader |
 | The sidecar's puppet says that each stop was contained, since a stop is counted only then | Awaiting a second reader |
+
+## Changes for the rule on short reads
+
+| Change | Verdict |
+|---|---|
+| `containers.md` hands in `SHELF 24`, since `SHELF 16` is a short read | Awaiting a second reader |
+| `to_server.md` expects no signature for the saved detection of one byte, hands in a longer one, and then has the server stop the short variant. It no longer shows that a saved detection becomes a transcript | Awaiting a second reader |

@@ -33,8 +33,7 @@ CASE(blocks) {
 
 CASE(blocks_that_grow) {
     for (size_t bytes = 20000; bytes > 16; bytes -= bytes / 300 + 1) {
-        char *block = opaque(malloc(bytes - bytes % 13 - 1));
-        block = realloc(block, bytes);
+        char *block = realloc(opaque(malloc(bytes - bytes % 13 - 1)), bytes);
         expect_margins(block, bytes);
         free(block);
     }
@@ -43,8 +42,7 @@ CASE(blocks_that_grow) {
 CASE(a_block_that_shrinks_keeps_its_bytes) {
     char *block = malloc(100);
     fill(block, 100);
-    block = realloc(block, 96);
-    EXPECT(holds(block, 100, SECRET));
+    EXPECT(holds(realloc(block, 96), 100, SECRET));
 }
 
 CASE(pieces_of_a_pool) {
