@@ -30,7 +30,7 @@ constexpr StringLiteral EntriesSection = "cordon_entries";
 constexpr StringLiteral ClonesSection = "cordon_clones";
 constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 
-// These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
+// These match `struct cordon_undo_log`, and the layouts in `runtime/contain/entries.c`.
 enum LogField { Cursor, End, InvertedTop, Allocations, HasUsedAtomics, Actions };
 constexpr uint64_t ArgumentListBytes = 24, TimeZoneBytes = 8;
 constexpr unsigned SizeShift = 48, UsualSize = 8;

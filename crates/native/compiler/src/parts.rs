@@ -36,9 +36,11 @@ const RUNTIME: Part = Part {
     name: "runtime.o",
     language: Language::C,
     folders: &[
-        "runtime/checks/",
         "runtime/live/",
         "runtime/contain/",
+        "runtime/checks/",
+        "runtime/judge/",
+        "runtime/log/",
         "runtime/record/",
         "runtime/base/",
     ],
@@ -49,11 +51,13 @@ const RUNTIME: Part = Part {
 
 /// These are optimised as a whole, so that the allocator takes in the undo log's small functions. The rest of
 /// `contain/` depends on the frames that its source has.
-const JOINED: [&str; 5] = [
+const JOINED: &[&str] = &[
     "runtime/checks/",
+    "runtime/live/confinement.c",
+    "runtime/live/start.c",
     "runtime/record/descriptors.c",
     "runtime/record/input.c",
-    "runtime/contain/log.c",
+    "runtime/log/log.c",
     "runtime/contain/logged_atomics.c",
 ];
 

@@ -13,7 +13,7 @@
  *   Forks.      start.c takes every lock, after the C library's list of streams and with signals blocked.
  *   Unloading.  A record may point into a unit only while one of that unit's calls is running. The others are dropped
  *               when it is unloaded.
- *   The kernel. confinement.c lists the system calls that the runtime makes for itself, and limits.c allows for its memory. */
+ *   The kernel. live/confinement.c lists the system calls that the runtime makes for itself, and limits.c allows for its memory. */
 #ifndef CORDON_CHECKS_H
 #define CORDON_CHECKS_H
 
@@ -60,6 +60,9 @@ static inline bool is_runtimes(const char *code) { return code >= runtime_start 
 
 /* ---- start.c */
 
+void cordon_checks_start(void);
+/* A thread has this while it takes up a new table. */
+extern cordon_lock cordon_refresh_lock;
 _Noreturn void cordon_give_up(const char *message);
 /* While this is set, a signal's handler on this thread must leave arming alone. */
 extern __thread volatile bool cordon_is_arming;
@@ -497,7 +500,7 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
     }
     return first;
 }
-/* Asks live/ about a fault, and has it contained if it must stop. */
+/* Has a fault judged, and contained if it must stop. */
 void cordon_raise(struct cordon_fault fault, bool intact);
 /* Why an object is blamed. */
 enum blame {

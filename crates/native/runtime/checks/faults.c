@@ -55,11 +55,7 @@ size_t cordon_check_bound(const struct cordon_site *site, size_t bound) {
 void cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
-    if (fault.kind == CORDON_WILD) cordon_undo_crashing(&fault);
-    bool is_stopped = cordon_judge(&fault) == CORDON_STOP;
-    cordon_may_recover = false;
-    if (is_stopped) cordon_contain(&fault, intact);
-    contained_site = is_stopped ? fault.site : 0;
+    contained_site = cordon_on_fault(&fault, intact) ? fault.site : 0;
     cordon_origin = origin;
     errno = saved_errno;
 }

@@ -1,5 +1,4 @@
-/* Start-up, forks, and noticing that the agent has new signatures. */
-#include <errno.h>
+/* Start-up and forks. */
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -7,9 +6,7 @@
 
 #include "checks.h"
 
-__attribute__((aligned(PAGE_BYTES))) volatile uint64_t cordon_generation_page[512];
-static volatile uint64_t generation_seen;
-static cordon_lock refresh_lock;
+cordon_lock cordon_refresh_lock;
 __thread volatile bool cordon_is_arming;
 
 void cordon_give_up(const char *message) {
@@ -17,26 +14,8 @@ void cordon_give_up(const char *message) {
     abort();
 }
 
-/* Other threads wait here, so that none handles input under the old signatures. */
-static __attribute__((noinline, cold)) void refresh(void) {
-    if (cordon_is_arming) return;
-    const uint64_t signals = hold_signals();
-    cordon_is_arming = true;
-    int saved_errno = errno;
-    lock(&refresh_lock);
-    if (cordon_generation_page[0] != generation_seen) generation_seen = cordon_live_refresh();
-    unlock(&refresh_lock);
-    errno = saved_errno;
-    cordon_is_arming = false;
-    release_signals(signals);
-}
-
-void cordon_poll(void) {
-    if (UNLIKELY(cordon_generation_page[0] != generation_seen)) refresh();
-}
-
 /* A child must not inherit a lock that another thread holds. This is the order in which they may nest. */
-static cordon_lock *const locks[] = {&refresh_lock,      &cordon_units_lock,      &cordon_globals_lock,
+static cordon_lock *const locks[] = {&cordon_refresh_lock, &cordon_units_lock, &cordon_globals_lock,
                                      &cordon_pools_lock, &cordon_quarantine_lock, &cordon_threads_lock,
                                      &cordon_coroutines_lock};
 enum { LOCK_COUNT = sizeof locks / sizeof locks[0] };
@@ -79,11 +58,7 @@ static void after_fork_in_child(void) {
     after_fork(_IO_list_resetlock);
 }
 
-static void start(int argument_count, char **arguments, char **environment) {
-    (void)argument_count;
-    (void)arguments;
-    /* The C library has not yet set this, and live/ reads it. */
-    if (!environ) environ = environment;
+void cordon_checks_start(void) {
     cordon_limits_start();
     cordon_shadow_start();
     cordon_heap_start_once();
@@ -92,11 +67,7 @@ static void start(int argument_count, char **arguments, char **environment) {
     cordon_threads_start();
     cordon_depth_start();
     pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
-    cordon_live_start();
 }
-
-/* This runs before the constructors of the program and of all its libraries. */
-__attribute__((section(".preinit_array"), used)) static void (*const run_first)(int, char **, char **) = start;
 
 /* Locking the shadow in memory must not fill it. */
 REPLACES_LIBC int mlockall(int flags) { return (int)syscall(SYS_mlockall, flags | MCL_ONFAULT); }

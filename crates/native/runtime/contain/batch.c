@@ -73,19 +73,19 @@ bool cordon_has_only_read(void) {
 
 static bool may_join(int descriptor, int flags) {
     const struct undo *undo = &cordon_undo;
-    if (!undo->redo.input_bytes || undo->redo.replied || !undo->repeatable || !cordon_undo_open()) return false;
-    bool is_alone = !undo->is_handler_shared && !batch.count && !cordon_redo_is_unseen() &&
-                    (undo->redo.stage == REDO_IDLE || !first_run.count);
-    if (undo->owner == descriptor ? is_alone : !__libc_single_threaded) return false;
+    if (!cordon_redo.input_bytes || cordon_redo.replied || !undo->repeatable || !cordon_undo_open()) return false;
+    bool is_alone = !owner()->is_handler_shared && !batch.count && !cordon_redo_is_unseen() &&
+                    (cordon_redo.stage == REDO_IDLE || !first_run.count);
+    if (owner()->descriptor == descriptor ? is_alone : !__libc_single_threaded) return false;
     if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || !is_live_client(descriptor) || !cordon_undo_wanted() || cordon_has_foreign_reads) return false;
     if (cordon_descriptor(descriptor)->tls || cordon_descriptor(descriptor)->duplicated) return false;
     /* A peek at any other type of socket shows only the first message. */
-    return (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read()) && cordon_is_stream(descriptor);
+    return (owner()->awaits_reply || cordon_redo.stage != REDO_IDLE || cordon_has_only_read()) && cordon_is_stream(descriptor);
 }
 
 /* How many of a client's bytes this run may get. */
 static size_t allowance(int descriptor) {
-    if (cordon_undo.redo.stage == REDO_IDLE) return SIZE_MAX;
+    if (cordon_redo.stage == REDO_IDLE) return SIZE_MAX;
     size_t bytes = 0;
     for (size_t index = 0; index < first_run.count; index++)
         if (first_run.inputs[index].descriptor == descriptor)
@@ -115,7 +115,7 @@ static void add(int descriptor, size_t bytes) {
     struct input *input = &batch.inputs[batch.count - 1];
     input->cursor = cordon_undo_log.cursor;
     input->bytes += bytes;
-    if (cordon_undo.redo.stage == REDO_IDLE) cordon_undo.redo.input_bytes = input->bytes;
+    if (cordon_redo.stage == REDO_IDLE) cordon_redo.input_bytes = input->bytes;
 }
 
 static bool join(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length) {
@@ -143,7 +143,7 @@ static bool join(int descriptor, void *buffer, size_t capacity, int flags, ssize
 }
 
 bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length) {
-    if (!capacity || !may_join(descriptor, flags) || batch.count == INPUTS_MAX || cordon_undo.redo.reads++ >= READS_MAX) return false;
+    if (!capacity || !may_join(descriptor, flags) || batch.count == INPUTS_MAX || cordon_redo.reads++ >= READS_MAX) return false;
     sigset_t mask = block_signals();
     bool has_joined = cordon_undo_open() && join(descriptor, buffer, capacity, flags, length);
     pthread_sigmask(SIG_SETMASK, &mask, NULL);

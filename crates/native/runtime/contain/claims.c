@@ -14,9 +14,9 @@
 
 enum { CLAIMING_MS = 60000 };
 
-/* The claiming thread's `cordon_undo`, which is only compared. A reader's claim holds up only writers. */
+/* The claiming thread's `cordon_locks`, which is only compared. A reader's claim holds up only writers. */
 static struct claim {
-    const struct undo *writer, *reader;
+    const struct locks *writer, *reader;
 } claims[1 << LOCK_INDEX_BITS];
 /* How many threads with claims are blocked on each lock. */
 static uint32_t blocked_claimants[1 << LOCK_INDEX_BITS];
@@ -40,27 +40,27 @@ bool cordon_expects_faults(void) { return lasts(&claiming_until_ms); }
 void cordon_claim(const struct lock *lock) {
     if (!cordon_expects_faults()) return;
     struct claim *claim = &claims[index_of(lock->address)];
-    __atomic_store_n(lock->shows_readers ? &claim->writer : &claim->reader, &cordon_undo, __ATOMIC_RELAXED);
-    cordon_undo.has_claims = true;
+    __atomic_store_n(lock->shows_readers ? &claim->writer : &claim->reader, &cordon_locks, __ATOMIC_RELAXED);
+    cordon_locks.has_claims = true;
 }
 
-static void remove_claim(const void *lock, const struct undo *claimant) {
+static void remove_claim(const void *lock, const struct locks *claimant) {
     struct claim *claim = &claims[index_of(lock)];
     if (__atomic_load_n(&claim->writer, __ATOMIC_RELAXED) == claimant) __sync_bool_compare_and_swap(&claim->writer, claimant, NULL);
     if (__atomic_load_n(&claim->reader, __ATOMIC_RELAXED) == claimant) __sync_bool_compare_and_swap(&claim->reader, claimant, NULL);
 }
 
-void cordon_withdraw_claim(const void *lock) { remove_claim(lock, &cordon_undo); }
+void cordon_withdraw_claim(const void *lock) { remove_claim(lock, &cordon_locks); }
 
-static const struct undo *other_claimant(const void *lock, enum lock_kind kind) {
+static const struct locks *other_claimant(const void *lock, enum lock_kind kind) {
     const struct claim *claim = &claims[index_of(lock)];
-    const struct undo *claimant = __atomic_load_n(&claim->writer, __ATOMIC_RELAXED);
-    if (kind == WRITE_LOCK && (!claimant || claimant == &cordon_undo)) claimant = __atomic_load_n(&claim->reader, __ATOMIC_RELAXED);
-    return claimant == &cordon_undo ? NULL : claimant;
+    const struct locks *claimant = __atomic_load_n(&claim->writer, __ATOMIC_RELAXED);
+    if (kind == WRITE_LOCK && (!claimant || claimant == &cordon_locks)) claimant = __atomic_load_n(&claim->reader, __ATOMIC_RELAXED);
+    return claimant == &cordon_locks ? NULL : claimant;
 }
 
 static bool blocks_claimant(void) {
-    const struct holdings *holdings = &cordon_undo.holdings;
+    const struct holdings *holdings = &cordon_locks.holdings;
     for (unsigned index = 0; index < holdings->listed; index++)
         if (__atomic_load_n(&blocked_claimants[index_of(holdings->locks[index])], __ATOMIC_RELAXED)) return true;
     return false;
@@ -68,30 +68,32 @@ static bool blocks_claimant(void) {
 
 /* A thread that has waited long enough takes the turn away, however often others have won it meanwhile. */
 void cordon_await_turn(void) {
-    struct undo *undo = &cordon_undo;
-    if (undo->turn || undo->pauses || !lasts(&turns_until_ms)) return;
-    for (uint64_t deadline_ms = now_ms() + LOCK_WAIT_MS_MAX; !undo->turn;) {
+    if (cordon_locks.turn || cordon_log.pauses || !lasts(&turns_until_ms)) return;
+    for (uint64_t deadline_ms = now_ms() + LOCK_WAIT_MS_MAX; !cordon_locks.turn;) {
         uint64_t seen = __atomic_load_n(&turn, __ATOMIC_RELAXED), own = (seen + 1) | 1;
         if (seen & 1 && now_ms() < deadline_ms && !blocks_claimant())
             sched_yield();
         else if (__sync_bool_compare_and_swap(&turn, seen, own))
-            undo->turn = own;
+            cordon_locks.turn = own;
     }
-    undo->has_claims = true;
-    undo->locks_held_at_turn = undo->holdings.count;
+    cordon_locks.has_claims = true;
+    cordon_locks.locks_held_at_turn = cordon_locks.holdings.count;
 }
 
 void cordon_withdraw_claims(void) {
-    for (unsigned index = 0; index < cordon_undo.lock_count; index++) cordon_withdraw_claim(cordon_undo.locks[index].address);
-    if (cordon_undo.redo.stage != REDO_IDLE) return;
-    if (cordon_undo.turn) __sync_bool_compare_and_swap(&turn, cordon_undo.turn, cordon_undo.turn + 1);
-    cordon_undo.turn = 0;
-    cordon_undo.has_claims = false;
+    for (unsigned index = 0; index < cordon_locks.count; index++) cordon_withdraw_claim(cordon_locks.list[index].address);
+    if (cordon_redo.stage != REDO_IDLE) return;
+    if (cordon_locks.turn) __sync_bool_compare_and_swap(&turn, cordon_locks.turn, cordon_locks.turn + 1);
+    cordon_locks.turn = 0;
+    cordon_locks.has_claims = false;
+}
+
+void cordon_withdraw_any_claims(void) {
+    if (cordon_locks.has_claims) cordon_withdraw_claims();
 }
 
 void cordon_end_needless_turn(void) {
-    const struct undo *undo = &cordon_undo;
-    if (undo->turn && !undo->valid && undo->holdings.count <= undo->locks_held_at_turn) cordon_withdraw_claims();
+    if (cordon_locks.turn && !cordon_log.valid && cordon_locks.holdings.count <= cordon_locks.locks_held_at_turn) cordon_withdraw_claims();
 }
 
 static int block_on(void *lock, enum lock_kind kind) {
@@ -100,7 +102,7 @@ static int block_on(void *lock, enum lock_kind kind) {
 }
 
 static int acquire(void *lock, enum lock_kind kind) {
-    if (!cordon_undo.has_claims) return block_on(lock, kind);
+    if (!cordon_locks.has_claims) return block_on(lock, kind);
     int error = try_lock(lock, kind);
     if (error != EBUSY) return error;
     __atomic_add_fetch(&blocked_claimants[index_of(lock)], 1, __ATOMIC_RELAXED);
@@ -113,7 +115,7 @@ static int acquire(void *lock, enum lock_kind kind) {
 int cordon_take_politely(void *lock, enum lock_kind kind) {
     cordon_await_turn();
     int error = acquire(lock, kind);
-    const struct undo *claimant;
+    const struct locks *claimant;
     for (uint64_t deadline_ms = 0; !error && (claimant = other_claimant(lock, kind)); error = acquire(lock, kind)) {
         if (!deadline_ms) deadline_ms = now_ms() + LOCK_WAIT_MS_MAX;
         if (now_ms() >= deadline_ms || blocks_claimant()) {
@@ -122,7 +124,7 @@ int cordon_take_politely(void *lock, enum lock_kind kind) {
         }
         give_back(lock, kind);
         /* Two threads may each want what the other has claimed. The one with the lower address gives way. */
-        if (cordon_undo.has_claims && &cordon_undo < claimant) cordon_withdraw_claims();
+        if (cordon_locks.has_claims && &cordon_locks < claimant) cordon_withdraw_claims();
         while (other_claimant(lock, kind) && now_ms() < deadline_ms && !blocks_claimant()) sched_yield();
     }
     return error;

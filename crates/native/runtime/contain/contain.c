@@ -45,17 +45,16 @@ void cordon_contain_enable(bool enabled) {
 
 void cordon_end_worker(const struct cordon_fault *fault) {
     static const char message[] = "cordon: stopped a memory fault that could not be contained, so this process ends\n";
-    cordon_live_contained(fault, CORDON_WORKER_ENDED);
+    cordon_note_containment(fault, CORDON_WORKER_ENDED);
     if (!is_connection(cordon_descriptor(STDERR_FILENO))) syscall(SYS_write, STDERR_FILENO, message, sizeof message - 1);
     _exit(WORKER_ENDED_STATUS);
 }
 
 /* A loop that has answered its client may have gone on to other work. The next reply will show whose that is. */
 static void drop_owner(void) {
-    struct undo *undo = &cordon_undo;
-    const bool may_have_gone_on = undo->has_awaited_owner || (undo->owned_by_loop && !undo->owner_awaits_reply);
-    if (may_have_gone_on && undo->verdict == UNJUDGED) undo->verdict = SUSPECTED;
-    if (undo->owned && undo->verdict != UNJUDGED) cordon_serving.is_redone = true;
+    const bool may_have_gone_on = owner()->is_awaited || (owner()->tie == IN_LOOP && !owner()->awaits_reply);
+    if (may_have_gone_on && owner()->verdict == UNJUDGED) cordon_set_verdict(SUSPECTED);
+    if (has_owner() && owner()->verdict != UNJUDGED) cordon_serving.is_redone = true;
     cordon_serving.runs_on = true;
     cordon_drop_owner();
 }
@@ -64,7 +63,7 @@ static void drop_owner(void) {
 static __thread const char *passed_block;
 
 static const char *unowned_freed_block(const struct cordon_fault *fault) {
-    return fault->kind == CORDON_FREED && !cordon_undo.owned ? cordon_misused : NULL;
+    return fault->kind == CORDON_FREED && !has_owner() ? cordon_misused : NULL;
 }
 
 bool cordon_continues_attack(const struct cordon_fault *fault) {
@@ -74,19 +73,19 @@ bool cordon_continues_attack(const struct cordon_fault *fault) {
 
 /* The access touches memory that nothing else uses. What it reads there must not reach the client. */
 static void let_pass(const struct cordon_fault *fault) {
-    cordon_live_contained(fault, CORDON_RAN_ON);
+    cordon_note_containment(fault, CORDON_RAN_ON);
     passed_block = unowned_freed_block(fault);
     drop_owner();
 }
 
 static void try_rewinding(const struct cordon_fault *fault) {
-    if (cordon_undo.checkpoint.kind == AT_READ && has_role(cordon_undo.owner, ROLE_BACK_END) && !cordon_may_fail_back_end()) return;
+    if (cordon_undo.checkpoint.kind == AT_READ && has_role(owner()->descriptor, ROLE_BACK_END) && !cordon_may_fail_back_end()) return;
     if (!cordon_prepare_rewind()) return;
     if (cordon_undo.checkpoint.kind == AT_BACK_END) drop_owner();
     if (cordon_undo.checkpoint.kind == AT_ATTEMPT)
         recovering = *fault;
     else
-        cordon_live_contained(fault, CORDON_REWOUND);
+        cordon_note_containment(fault, CORDON_REWOUND);
     cordon_rewind(RESUME_FAILING);
 }
 
@@ -96,24 +95,24 @@ static void try_enlarging_object(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
     if (fault->kind != CORDON_BOUNDS || !fault->object || fault->extent > ENLARGEMENT_BYTES_MAX) return;
     if (!undo->repeatable || !(*origin_word(fault->object) & origin_bit(fault->object))) return;
-    if (undo->enlargement.refusal_count || undo->enlargement.is_refusal_futile) return;
+    if (cordon_log.enlargement.refusal_count || cordon_log.enlargement.is_refusal_futile) return;
     if (undo->checkpoint.kind == AT_REPLY && cordon_undo_has_stored_to(cordon_is_shared_memory)) return;
-    size_t bytes = 4 * undo->enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
+    size_t bytes = 4 * cordon_log.enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
     if (bytes > ENLARGEMENT_BYTES_MAX || !cordon_prepare_rewind()) return;
-    cordon_live_contained(fault, CORDON_RAN_ON);
+    cordon_note_containment(fault, CORDON_RAN_ON);
     drop_owner();
-    uint64_t earlier = undo->enlargement.earlier_origins;
-    if (undo->enlargement.bytes && undo->enlargement.origin != fault->object) earlier |= origin_bit(undo->enlargement.origin);
-    undo->enlargement = (struct enlargement){fault->object, bytes, earlier};
+    uint64_t earlier = cordon_log.enlargement.earlier_origins;
+    if (cordon_log.enlargement.bytes && cordon_log.enlargement.origin != fault->object) earlier |= origin_bit(cordon_log.enlargement.origin);
+    cordon_log.enlargement = (struct enlargement){fault->object, bytes, earlier};
     cordon_rewind(RESUME_REPEATING);
 }
 
 /* An allocation whose failure has not helped may have been another client's. */
 static void try_withdrawing_refusals(void) {
     struct undo *undo = &cordon_undo;
-    if (!undo->enlargement.refusal_count || !undo->repeatable || !cordon_prepare_rewind()) return;
-    undo->enlargement = (struct enlargement){.is_refusal_futile = true};
-    undo->has_refused = false;
+    if (!cordon_log.enlargement.refusal_count || !undo->repeatable || !cordon_prepare_rewind()) return;
+    cordon_log.enlargement = (struct enlargement){.is_refusal_futile = true};
+    cordon_log.has_refused = false;
     cordon_serving.is_redone = true;
     cordon_rewind(RESUME_REPEATING);
 }
@@ -121,23 +120,23 @@ static void try_withdrawing_refusals(void) {
 /* The program may try that allocation again, or go on to another attack. So there may be several refusals. */
 static void try_refusing_allocation(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
-    unsigned count = undo->enlargement.refusal_count;
-    if (!undo->repeatable || !undo->latest_allocation || undo->enlargement.is_refusal_futile) return;
-    if (undo->checkpoint.kind == AT_REPLY || undo->has_replied) return;
-    if (count == REFUSALS_MAX || (count && undo->refusals[count - 1] == undo->latest_allocation)) return try_withdrawing_refusals();
+    unsigned count = cordon_log.enlargement.refusal_count;
+    if (!undo->repeatable || !cordon_log.latest_allocation || cordon_log.enlargement.is_refusal_futile) return;
+    if (undo->checkpoint.kind == AT_REPLY || owner()->has_replied) return;
+    if (count == REFUSALS_MAX || (count && cordon_log.refusals[count - 1] == cordon_log.latest_allocation)) return try_withdrawing_refusals();
     /* The allocation may belong to acknowledged work, which would outlast this process. */
     if (undo->checkpoint.kind != AT_READ && cordon_undo_has_stored_to(cordon_is_shared_memory)) return try_withdrawing_refusals();
     if (!cordon_prepare_rewind()) return;
     /* Nothing makes the program give up the request. */
-    cordon_live_contained(fault, CORDON_RAN_ON);
+    cordon_note_containment(fault, CORDON_RAN_ON);
     drop_owner();
     recovering = *fault;
-    undo->refusals[undo->enlargement.refusal_count++] = undo->latest_allocation;
+    cordon_log.refusals[cordon_log.enlargement.refusal_count++] = cordon_log.latest_allocation;
     cordon_rewind(RESUME_REPEATING);
 }
 
 void cordon_undo_failing(void) {
-    if (!cordon_undo.has_refused) return;
+    if (!cordon_log.has_refused) return;
     try_withdrawing_refusals();
     cordon_end_worker(&recovering);
 }
@@ -149,13 +148,14 @@ WRAPPER void abort(void) {
     NEXT(abort)();
 }
 
-void cordon_undo_crashing(const struct cordon_fault *fault) {
-    if (cordon_undo.has_refused && fault->site != recovering.site && !cordon_tolerates(fault)) cordon_undo_failing();
+/* The cause of a wild access may be an allocation that containment has made fail. */
+static void suspect_refusal(const struct cordon_fault *fault) {
+    if (cordon_log.has_refused && fault->site != recovering.site && !cordon_tolerates(fault)) cordon_undo_failing();
 }
 
 static void try_abandoning_attempt(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
-    if (!undo->attempt || undo->pauses || undo->attempt->locks_held != undo->holdings.count) return;
+    if (!undo->attempt || cordon_log.pauses || undo->attempt->locks_held != cordon_holdings()->count) return;
     recovering = *fault;
     cordon_undo_commit();
     cordon_stack_restore((const char *)undo->attempt);
@@ -173,8 +173,8 @@ static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
 static void spare_back_end_in_turn(const struct cordon_fault *fault) {
     static __thread uint64_t last_site;
     struct undo *undo = &cordon_undo;
-    if (!undo->valid || undo->checkpoint.kind != AT_READ || undo->verdict != UNJUDGED || !has_role(undo->owner, ROLE_BACK_END)) return;
-    if (last_site == fault->site) undo->verdict = CLEARED;
+    if (!cordon_log.valid || undo->checkpoint.kind != AT_READ || owner()->verdict != UNJUDGED || !has_role(owner()->descriptor, ROLE_BACK_END)) return;
+    if (last_site == fault->site) cordon_set_verdict(CLEARED);
     last_site = last_site == fault->site ? 0 : fault->site;
 }
 
@@ -186,11 +186,11 @@ static void try_failing_last_reader(const struct cordon_fault *fault) {
 static void try_failing_read(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
     if (undo->checkpoint.kind == AT_ATTEMPT) try_rewinding(fault);
-    if (undo->checkpoint.kind != AT_READ || undo->verdict != UNJUDGED) return;
+    if (undo->checkpoint.kind != AT_READ || owner()->verdict != UNJUDGED) return;
     /* A datagram may need no reply, so a program that has looked for the next one may have gone on to other work. */
-    const bool has_looked_further = undo->redo.has_drained && has_role(undo->owner, ROLE_DATAGRAM);
+    const bool has_looked_further = cordon_redo.has_drained && has_role(owner()->descriptor, ROLE_DATAGRAM);
     if (cordon_batch_count() || !cordon_is_owner_certain() || has_looked_further) cordon_try_blaming(fault);
-    if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_failing_last_reader(fault);
+    if (!cordon_batch_count() && has_owner() && !owner()->is_handler_shared) try_failing_last_reader(fault);
 }
 
 /* A program that is told that its reply has failed skips the work which that reply has acknowledged. That is harmless
@@ -198,15 +198,15 @@ static void try_failing_read(const struct cordon_fault *fault) {
 static void try_failing_reply(const struct cordon_fault *fault) {
     const struct checkpoint *checkpoint = &cordon_undo.checkpoint;
     if (checkpoint->kind != AT_REPLY || !checkpoint->answers_attack) return;
-    if (!cordon_undo.owned || cordon_undo.is_handler_shared || cordon_has_returned_to_loop()) return;
+    if (!has_owner() || owner()->is_handler_shared || cordon_has_returned_to_loop()) return;
     if (!cordon_undo_has_stored_to(cordon_undo_is_lasting)) try_rewinding(fault);
 }
 
-void cordon_contain(const struct cordon_fault *fault, bool intact) {
+static void contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
     cordon_try_redoing(fault, intact);
-    if (intact && undo->redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
+    if (intact && cordon_redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
     try_failing_read(fault);
@@ -217,8 +217,8 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (is_absorbed(fault, false)) return let_pass(fault);
     bool has_one_read = undo->checkpoint.kind == AT_READ && !cordon_batch_count();
     try_failing_reply(fault);
-    if (has_one_read && undo->verdict == UNJUDGED) try_failing_last_reader(fault);
-    if (undo->checkpoint.kind == AT_BACK_END && !undo->is_owner_dropped) try_rewinding(fault);
+    if (has_one_read && owner()->verdict == UNJUDGED) try_failing_last_reader(fault);
+    if (undo->checkpoint.kind == AT_BACK_END && !owner()->is_dropped) try_rewinding(fault);
     try_refusing_allocation(fault);
     if (is_absorbed(fault, true)) return let_pass(fault);
     /* One byte of that input may have been enough. */
@@ -227,26 +227,36 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }
 
+bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
+    if (fault->kind == CORDON_WILD) suspect_refusal(fault);
+    const enum cordon_decision decision = cordon_judge(fault);
+    cordon_may_recover = false;
+    if (decision == CORDON_PROCEED) return false;
+    cordon_note_stop(fault, decision);
+    contain(fault, intact);
+    return true;
+}
+
 /* Whether the open checkpoint is as good as a new one for the work that is about to start. If the search then finds
  * that the work is not the reader's, it clears that client, and the last run takes a checkpoint here. */
 static bool is_covered(void) {
     const struct undo *undo = &cordon_undo;
     if (!cordon_undo_open() || cordon_redo_is_unseen()) return cordon_undo_open();
-    return undo->checkpoint.kind == AT_READ && undo->owned && !undo->owned_by_loop && !undo->is_handler_shared &&
-           undo->verdict == UNJUDGED && undo->redo.input_bytes && undo->repeatable && !undo->redo.replied && cordon_undo_is_roomy();
+    return undo->checkpoint.kind == AT_READ && owner()->tie == IN_HANDLER && !owner()->is_handler_shared &&
+           owner()->verdict == UNJUDGED && cordon_redo.input_bytes && undo->repeatable && !cordon_redo.replied && cordon_undo_is_roomy();
 }
 
 /* It lies among the clones, so that a checkpoint taken inside `work` survives the return to it. */
 __attribute__((section("cordon_clones"), noinline)) void cordon_attempt(void (*work)(void *),
                                                                         bool (*recover)(void *, bool), void *argument) {
     struct undo *undo = &cordon_undo;
-    struct attempt attempt = {.outer = undo->attempt, .locks_held = undo->holdings.count};
+    struct attempt attempt = {.outer = undo->attempt, .locks_held = cordon_holdings()->count};
     bool abandoned = cordon_save_registers(&attempt.registers);
     if (abandoned || (!is_covered() && cordon_checkpoint(AT_ATTEMPT, THIS_FRAME) != FIRST_TIME)) {
         struct cordon_fault fault = recovering;
         cordon_undo.attempt = attempt.outer;
         if (!recover(argument, !abandoned)) cordon_end_worker(&fault);
-        cordon_live_contained(&fault, CORDON_RECOVERED);
+        cordon_note_containment(&fault, CORDON_RECOVERED);
         cordon_undo_commit();
     } else {
         bool began = cordon_undo_open() && undo->checkpoint.kind == AT_ATTEMPT && undo->checkpoint.frame == THIS_FRAME;

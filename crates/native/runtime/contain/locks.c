@@ -16,6 +16,8 @@
 /* The bits of glibc's `__kind` that mark a mutex as robust, prioritised or shared between processes. */
 enum { SPECIAL_MUTEX_KINDS = 0xf0 };
 
+__thread struct locks cordon_locks;
+
 /* The upper half of each counts readers' releases, and the lower half all others. */
 static uint64_t counters[1 << LOCK_INDEX_BITS];
 
@@ -27,7 +29,7 @@ static void count_release(const void *lock, enum lock_kind kind) {
 }
 
 static void note_release(const void *lock, enum lock_kind kind) {
-    struct holdings *holdings = &cordon_undo.holdings;
+    struct holdings *holdings = &cordon_locks.holdings;
     count_release(lock, kind);
     for (unsigned index = holdings->listed; index--;) {
         if (holdings->locks[index] != lock) continue;
@@ -73,7 +75,7 @@ WRAPPER int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *m
 
 /* ---- Code that logs its stores calls the rest. */
 
-#define EACH_LOCK(it) struct lock *it = cordon_undo.locks; (it) < cordon_undo.locks + cordon_undo.lock_count; (it)++
+#define EACH_LOCK(it) struct lock *it = cordon_locks.list; (it) < cordon_locks.list + cordon_locks.count; (it)++
 
 static struct lock *find(const void *address) {
     for (EACH_LOCK(lock))
@@ -82,15 +84,14 @@ static struct lock *find(const void *address) {
 }
 
 static void forget(struct lock *lock) {
-    struct undo *undo = &cordon_undo;
-    if (undo->has_claims) cordon_withdraw_claim(lock->address);
-    memmove(lock, lock + 1, (char *)&undo->locks[--undo->lock_count] - (char *)lock);
-    undo->has_forgotten_lock = true;
+    if (cordon_locks.has_claims) cordon_withdraw_claim(lock->address);
+    memmove(lock, lock + 1, (char *)&cordon_locks.list[--cordon_locks.count] - (char *)lock);
+    cordon_locks.has_forgotten_lock = true;
 }
 
 /* Commits, unless the lock has an entry or can be given one. */
 static void make_room(const void *address) {
-    if (cordon_undo.lock_count < LOCKS_MAX || !cordon_undo_open() || find(address)) return;
+    if (cordon_locks.count < LOCKS_MAX || !cordon_undo_open() || find(address)) return;
     for (EACH_LOCK(lock))
         if (!lock->depth && !lock->shows_writers) return forget(lock);
     cordon_undo_commit();
@@ -111,15 +112,14 @@ static bool is_stale(const struct lock *lock, uint64_t releases) { return lock->
 
 /* Finds or makes the entry of a lock that the thread has. It gives up the checkpoint if another has seen the work. */
 static struct lock *entry_for(void *address, enum lock_kind kind) {
-    struct undo *undo = &cordon_undo;
     if (!cordon_undo_open()) return NULL;
     spoil_reply();
     uint64_t releases = releases_of(address);
     struct lock *lock = find(address);
     if (!lock) {
         uint8_t depth = 0;
-        for (unsigned index = 0; index < undo->holdings.listed; index++) depth += undo->holdings.locks[index] == address;
-        lock = &undo->locks[undo->lock_count++];
+        for (unsigned index = 0; index < cordon_locks.holdings.listed; index++) depth += cordon_locks.holdings.locks[index] == address;
+        lock = &cordon_locks.list[cordon_locks.count++];
         *lock = (struct lock){address, kind, depth, depth, depth, .releases = releases};
     }
     if (is_seen(lock, releases) || lock->depth == UINT8_MAX || (lock->kind != kind && lock->depth_at_checkpoint))
@@ -132,8 +132,8 @@ static struct lock *entry_for(void *address, enum lock_kind kind) {
 }
 
 static struct kept_lock *find_kept(const void *address) {
-    for (unsigned index = 0; index < cordon_undo.redo.kept_count; index++)
-        if (cordon_undo.redo.kept[index].address == address) return &cordon_undo.redo.kept[index];
+    for (unsigned index = 0; index < cordon_redo.kept_count; index++)
+        if (cordon_redo.kept[index].address == address) return &cordon_redo.kept[index];
     return NULL;
 }
 
@@ -175,8 +175,8 @@ static int taken(void *address, enum lock_kind kind, int error) {
     if (error && error != EOWNERDEAD) return error;
     if (error) cordon_undo_abandon();
     struct lock *lock = entry_for(address, kind);
-    undo->holdings.count++;
-    if (undo->holdings.listed < LOCKS_MAX) undo->holdings.locks[undo->holdings.listed++] = address;
+    cordon_locks.holdings.count++;
+    if (cordon_locks.holdings.listed < LOCKS_MAX) cordon_locks.holdings.locks[cordon_locks.holdings.listed++] = address;
     if (lock && !lock->depth++) {
         if (!lock->release && !lock->depth_at_checkpoint)
             lock->release = cordon_undo_note(kind == MUTEX ? release_mutex : release_rwlock, address, false);
@@ -193,7 +193,7 @@ static void cancel_release(struct lock *lock) {
 
 /* A search must be able to undo its run, so nobody may see what that has stored. */
 static void keep_for_search(void *address, enum lock_kind kind) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (redo->stage == REDO_RUNNING && redo->kept_count < LOCKS_MAX && !find_kept(address) && !cordon_undo_is_newer(address) &&
         !cordon_undo_would_overwrite(address))
         redo->kept[redo->kept_count++] = (struct kept_lock){address, kind, 1};
@@ -224,7 +224,7 @@ static void releasing(void *address, enum lock_kind kind) {
 
 /* A reader cannot become a writer without letting go. */
 static void stop_keeping_for_reading(const void *address) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     struct kept_lock *kept = find_kept(address);
     if (!kept || kept->depth || kept->kind != READ_LOCK || !cordon_redo_is_unseen()) return;
     give_back(kept->address, READ_LOCK);
@@ -234,7 +234,7 @@ static void stop_keeping_for_reading(const void *address) {
 static int take(void *lock, enum lock_kind kind) {
     cordon_note_lock(lock);
     make_room(lock);
-    if (cordon_undo.redo.kept_count) {
+    if (cordon_redo.kept_count) {
         if (kind == WRITE_LOCK) stop_keeping_for_reading(lock);
         int error = take_soon(lock, kind);
         if (error != EBUSY) return taken(lock, kind, error);
@@ -250,7 +250,7 @@ int cordon_logged_pthread_rwlock_wrlock(pthread_rwlock_t *lock) { return take(lo
 /* It never fails for a claim, since the program may know that nobody holds the lock. */
 static int take_if_free(void *lock, enum lock_kind kind) {
     make_room(lock);
-    if (!cordon_undo.redo.kept_count) cordon_await_turn();
+    if (!cordon_redo.kept_count) cordon_await_turn();
     int error = taken(lock, kind, try_taking(lock, kind));
     cordon_end_needless_turn();
     return error;
@@ -264,7 +264,7 @@ int cordon_logged_pthread_rwlock_trywrlock(pthread_rwlock_t *lock) { return take
     int cordon_logged_##clocked(void *lock, clockid_t clock, const struct timespec *until) { \
         int error = take_if_free(lock, kind);                                                \
         if (error != EBUSY) return error;                                                    \
-        if (cordon_undo.redo.kept_count) cordon_redo_stalled();                              \
+        if (cordon_redo.kept_count) cordon_redo_stalled();                              \
         return taken(lock, kind, clocked(lock, clock, until));                               \
     }                                                                                        \
     int cordon_logged_##timed(void *lock, const struct timespec *until) { return cordon_logged_##clocked(lock, CLOCK_REALTIME, until); }
@@ -274,7 +274,7 @@ TIMED_STAND_INS(pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock, WRITE_LO
 
 static int unlock(void *lock, enum lock_kind kind) {
     releasing(lock, kind);
-    cordon_undo.holdings.count--;
+    cordon_locks.holdings.count--;
     int error = release(lock, kind);
     /* The thread did not have it. */
     if (error) cordon_undo_abandon();
@@ -286,6 +286,27 @@ int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) { return unlock(m
 int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) { return unlock(lock, held_as(lock)); }
 
 /* ---- Rewinds. */
+
+void cordon_copy_holdings(struct holdings *to, const struct holdings *from) {
+    to->count = from->count;
+    for (to->listed = 0; to->listed < from->listed; to->listed++) to->locks[to->listed] = from->locks[to->listed];
+}
+
+const struct holdings *cordon_holdings(void) { return &cordon_locks.holdings; }
+void cordon_restore_holdings(const struct holdings *earlier) { cordon_copy_holdings(&cordon_locks.holdings, earlier); }
+
+void cordon_forget_locks(void) {
+    cordon_locks.count = 0;
+    cordon_locks.has_forgotten_lock = false;
+}
+
+bool cordon_has_forgotten_lock(void) { return cordon_locks.has_forgotten_lock; }
+
+bool cordon_holds_up_others(void) {
+    for (EACH_LOCK(lock))
+        if (lock->shows_writers) return true;
+    return cordon_locks.has_claims;
+}
 
 void cordon_rebase_locks(void) {
     for (EACH_LOCK(lock)) {
@@ -340,10 +361,10 @@ bool cordon_retake_locks(void) {
 
 /* A lock that the requests themselves made can be reached only through an older one, and is not kept. */
 bool cordon_keep_locks(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     for (EACH_LOCK(lock))
         if (cordon_undo_is_newer(lock->address) ? lock->depth_at_start : cordon_undo_would_overwrite(lock->address)) return false;
-    if (cordon_undo.has_forgotten_lock || !take_back(true)) return false;
+    if (cordon_locks.has_forgotten_lock || !take_back(true)) return false;
     for (EACH_LOCK(lock)) {
         bool is_kept = !cordon_undo_is_newer(lock->address);
         if (lock->was_exclusive && lock->kind == READ_LOCK) give_back(lock->address, READ_LOCK), try_lock(lock->address, lock->kind = WRITE_LOCK);
@@ -356,7 +377,7 @@ bool cordon_keep_locks(void) {
 
 /* The program's own release of each has been counted. */
 void cordon_release_kept_locks(void) {
-    for (struct redo *redo = &cordon_undo.redo; redo->kept_count;) {
+    for (struct redo *redo = &cordon_redo; redo->kept_count;) {
         const struct kept_lock *kept = &redo->kept[--redo->kept_count];
         if (!kept->depth) give_back(kept->address, kept->kind);
     }

@@ -21,7 +21,7 @@ static uint64_t *row_of(const void *variable) { return marks[(uintptr_t)variable
 static uint64_t key_of(const void *variable) { return (uintptr_t)variable / ROWS + 1; }
 
 /* Logs do not overlap, so a log's address numbers its thread. */
-static uint64_t own_mark(const void *variable) { return key_of(variable) << THREAD_BITS | (uintptr_t)cordon_undo.memory / LOG_BYTES; }
+static uint64_t own_mark(const void *variable) { return key_of(variable) << THREAD_BITS | (uintptr_t)cordon_log.memory / LOG_BYTES; }
 
 /* Replaces a mark that has this key, which is zero for a free slot. */
 static bool replace_mark(struct operation *it, uint64_t key) {

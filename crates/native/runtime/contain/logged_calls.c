@@ -2,7 +2,6 @@
 #include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <printf.h>
 #include <regex.h>
 #include <setjmp.h>
 #include <stdarg.h>
@@ -60,7 +59,7 @@ int cordon_logged_close(int descriptor) {
         return 0;
     else
         cordon_undo_commit();
-    if (cordon_undo.owner == descriptor) cordon_undo.owned = cordon_undo.owner_awaits_reply = false;
+    cordon_note_closing(descriptor);
     return close(descriptor);
 }
 
@@ -105,7 +104,7 @@ static const void *changer_of(int descriptor, int watcher) {
 static void restore_watch(void *unused) {
     (void)unused;
     const void *latest = changer_of(earlier.descriptor, earlier.watcher);
-    if ((latest && latest != &cordon_undo) || cordon_descriptor(earlier.descriptor)->connection != earlier.connection) return;
+    if ((latest && latest != THIS_THREAD) || cordon_descriptor(earlier.descriptor)->connection != earlier.connection) return;
     epoll_ctl(earlier.watcher, EPOLL_CTL_DEL, earlier.descriptor, NULL);
     if (earlier.watched) epoll_ctl(earlier.watcher, EPOLL_CTL_ADD, earlier.descriptor, &earlier.watch);
     struct changer *changer = cordon_changer_in(cordon_descriptor(earlier.descriptor), earlier.watcher);
@@ -129,7 +128,7 @@ int cordon_logged_epoll_ctl(int watcher, int operation, int descriptor, struct e
     bool known = is_connection(entry) && (adds ? !entry->watched : entry->watched && entry->watcher == watcher);
     bool one_shot = known && (entry->watch.events | (wanted ? wanted->events : 0)) & EPOLLONESHOT;
     struct action *restoring = NULL;
-    if (!known || one_shot || watcher != cordon_undo.watcher || !cordon_undo.loop_frame_count || may_hand_over(watcher, descriptor, wanted)) {
+    if (!known || one_shot || watcher != owner()->watcher || !owner()->loop_frame_count || may_hand_over(watcher, descriptor, wanted)) {
         cordon_undo_commit();
     } else if ((restoring = cordon_undo_note(restore_watch, NULL, false))) {
         earlier = (__typeof__(earlier)){watcher, descriptor, entry->connection, entry->watched, entry->watch, changer_of(descriptor, watcher)};
@@ -208,32 +207,6 @@ static bool may_keep_memory(const char *format) {
         format += *format == '%';
     }
     return false;
-}
-
-/* Logs the variables of `%n`, or commits if they are not plain integers. */
-void cordon_undo_save_counts(const char *format, va_list arguments) {
-    enum { ARGUMENTS_MAX = 32 };
-    bool has_count = false;
-    for (const char *at = format; cordon_undo_open() && at && (at = strchr(at, '%')); at += *at == '%') {
-        at += 1 + strspn(at + 1, "0123456789$*.#+- 'IhlqLjzZt");
-        if (*at == 'n' && at[-1] != '%') return cordon_undo_commit();
-        has_count |= *at == 'n';
-    }
-    if (!has_count) return;
-    int types[ARGUMENTS_MAX];
-    const size_t count = parse_printf_format(format, ARGUMENTS_MAX, types);
-    if (count > ARGUMENTS_MAX) return cordon_undo_commit();
-    va_list rest;
-    va_copy(rest, arguments);
-    for (const int *type = types; type < types + count; type++) {
-        if ((*type & ~PA_FLAG_MASK) == PA_DOUBLE) {
-            *type & PA_FLAG_LONG_DOUBLE ? (void)va_arg(rest, long double) : (void)va_arg(rest, double); /* NOLINT: the types differ. */
-        } else {
-            const void *word = va_arg(rest, void *);
-            if (*type & PA_FLAG_PTR) cordon_undo_save(word, sizeof(int));
-        }
-    }
-    va_end(rest);
 }
 
 void cordon_undo_save_line_counts(const char *format, ...) {
@@ -328,7 +301,7 @@ void cordon_undo_jump(const struct __jmp_buf_tag *target) {
     /* glibc hides a saved pointer by XOR with a key in the thread's control block, and a rotation. */
     __asm__("mov %%fs:0x30, %0" : "=r"(key));
     uintptr_t stack = __builtin_rotateright64(target->__jmpbuf[STACK_POINTER], ROTATION) ^ key;
-    bool leaves_signal_handler = cordon_undo.pauses != 0;
-    cordon_undo.pauses = 0;
+    bool leaves_signal_handler = cordon_log.pauses != 0;
+    cordon_log.pauses = 0;
     if (leaves_signal_handler || stack > ~cordon_undo_log.inverted_top || stack < (uintptr_t)THIS_FRAME) cordon_undo_commit();
 }

@@ -12,7 +12,7 @@
 #include "../record/descriptors.h"
 #include "logged_io.h"
 
-enum { LOCKED_FILES = 4096, MEMORY_DEVICES = 1 };
+enum { MEMORY_DEVICES = 1 };
 
 /* A name such as `data.log` says nothing, since a database's journal may have it. */
 static bool names_log(const char *path, bool appends) { return appends && strstr(path, "/var/log/"); }
@@ -39,13 +39,6 @@ static void note_log(int descriptor) {
 WRAP_OPENING(open, fopen)
 WRAP_OPENING(open64, fopen64)
 
-/* A daemon may close these, and then any file may get their numbers. */
-static bool is_given_up[STDERR_FILENO + 1];
-
-void cordon_note_standard(int descriptor, bool is_meant) {
-    if ((unsigned)descriptor <= STDERR_FILENO && cordon_descriptor_added(descriptor)) is_given_up[descriptor] = !is_meant;
-}
-
 __attribute__((constructor(101))) static void note_standard_descriptors(void) {
     int saved_errno = errno;
     for (int descriptor = 0; descriptor <= STDERR_FILENO; descriptor++)
@@ -55,19 +48,14 @@ __attribute__((constructor(101))) static void note_standard_descriptors(void) {
 
 bool cordon_is_own_log(int descriptor) {
     if (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) {
-        if (!is_given_up[descriptor]) return !is_connection(cordon_descriptor_classified(descriptor));
+        if (!cordon_is_given_up(descriptor)) return !is_connection(cordon_descriptor_classified(descriptor));
         if (cordon_undo_open() && cordon_inode_of(descriptor, S_IFCHR)) return true;
     }
     /* A line that follows the reply is not worth a system call. */
-    if (!cordon_undo_open() || (is_at_client() && !cordon_undo.owner_awaits_reply && !cordon_redo_is_unseen())) return false;
+    if (!cordon_undo_open() || (is_at_client() && !owner()->awaits_reply && !cordon_redo_is_unseen())) return false;
     const struct descriptor *entry = cordon_descriptor(descriptor);
     return entry && entry->role == ROLE_LOG && entry->inode && entry->inode == cordon_inode_of(descriptor, S_IFREG);
 }
-
-/* A Bloom filter of the files that the program has locked. Closing any descriptor of one would release its locks. */
-static bool is_locked[LOCKED_FILES];
-
-void cordon_note_file_lock(int descriptor) { is_locked[cordon_inode_of(descriptor, S_IFREG) % LOCKED_FILES] = true; }
 
 #define WRAP_LOCKING(name)                                       \
     WRAPPER int name(int descriptor, int command, off_t bytes) { \
@@ -84,7 +72,7 @@ void cordon_note_opening(int descriptor, bool reads) {
     fstat(descriptor, &status);
     /* Those devices include /dev/null and /dev/urandom. Any other, like a pipe, may give its bytes only once. */
     bool is_harmless = S_ISDIR(status.st_mode) || (S_ISCHR(status.st_mode) && major(status.st_rdev) == MEMORY_DEVICES) ||
-                       (S_ISREG(status.st_mode) && !is_locked[status.st_ino % LOCKED_FILES]);
+                       (S_ISREG(status.st_mode) && !cordon_may_be_locked(status.st_ino));
     if (!is_harmless) cordon_undo_commit();
 }
 
@@ -92,7 +80,7 @@ void cordon_undo_print_to(int descriptor) {
     if (cordon_is_own_log(descriptor)) return;
     cordon_undo_commit();
     cordon_note_output(descriptor);
-    if (cordon_undo.owner == descriptor) cordon_undo.owner_awaits_reply = false;
+    cordon_note_answer(descriptor);
 }
 
 void cordon_undo_print(FILE *stream) {
@@ -202,8 +190,8 @@ static inline __attribute__((always_inline)) size_t get_items(item_reader *reade
 /* One checkpoint lasts for all the bytes of a request that the stream has buffered. */
 static inline __attribute__((always_inline)) int get_byte(int reader(FILE *), FILE *stream) {
     if (cordon_undo_find(close_stream, stream)) return PAUSED(reader(stream));
-    if (cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ && is_owner(stream->_fileno) && cordon_undo.owner_awaits_reply &&
-        !cordon_undo.redo.input_bytes && stream->_IO_read_ptr < stream->_IO_read_end) {
+    if (cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ && is_owner(stream->_fileno) && owner()->awaits_reply &&
+        !cordon_redo.input_bytes && stream->_IO_read_ptr < stream->_IO_read_end) {
         cordon_undo.repeatable = false;
         return reader(stream);
     }

@@ -21,11 +21,10 @@
 
 /* Returns true after a rewind, once the peer or its datagram has been dropped. */
 static bool take_checkpoint(enum checkpoint_kind kind, int descriptor, struct frame *caller) {
-    struct undo *undo = &cordon_undo;
-    uint64_t input_ns = kind == AT_BACK_END ? cordon_serving.recorded_ns : undo->owner_input_ns;
+    uint64_t input_ns = kind == AT_BACK_END ? cordon_serving.recorded_ns : owner()->input_ns;
+    const enum tie tie = owner()->tie;
     bool is_rewound = cordon_checkpoint(kind, caller) == RESUME_FAILING;
-    undo->owned = true;
-    if (kind != AT_BACK_END) undo->owner_awaits_reply = kind == AT_READ && !is_rewound;
+    cordon_resume_owner(tie, kind == AT_BACK_END ? owner()->awaits_reply : kind == AT_READ && !is_rewound);
     if (!is_rewound) return false;
     cordon_redo_finish();
     if (kind == AT_READ && has_role(descriptor, ROLE_BACK_END)) cordon_note_lost_answer(cordon_descriptor(descriptor));
@@ -40,14 +39,14 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
 
 /* Many clients share a datagram socket or a back end. */
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
-    if (cordon_undo.owner == descriptor) cordon_undo.owner_awaits_reply = false;
+    cordon_note_answer(descriptor);
     return sent && is_owner(descriptor) && is_live_client(descriptor) && take_checkpoint(AT_REPLY, descriptor, caller);
 }
 
 bool cordon_before_write(int descriptor) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
     if (!cordon_is_own_log(descriptor)) cordon_undo_commit();
-    if (cordon_undo.owned_by_loop && !is_owner(descriptor) && is_connection(entry)) cordon_undo.owned = false;
+    if (owner()->tie == IN_LOOP && !is_owner(descriptor) && is_connection(entry)) cordon_disown();
     if (!cordon_is_dropped(descriptor)) return true;
     /* The real call would raise SIGPIPE, which a reset does not do at once. */
     errno = EPIPE;
@@ -60,7 +59,7 @@ static bool may_read_again(int descriptor, int flags) {
     if (!has_role(descriptor, ROLE_DATAGRAM)) return true;
     /* What the program has learnt of this datagram would not hold for the next. */
     if (cordon_descriptor(descriptor)->is_examined && !(flags & MSG_PEEK)) return false;
-    bool has_loop = cordon_undo.loop_frame_count || cordon_descriptor(descriptor)->is_polled || cordon_descriptor(descriptor)->watched;
+    bool has_loop = owner()->loop_frame_count || cordon_descriptor(descriptor)->is_polled || cordon_descriptor(descriptor)->watched;
     return !has_loop || flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK;
 }
 
@@ -81,24 +80,23 @@ static void discard_peeked(int descriptor, int flags) {
 
 /* Whether this read gathers another datagram, before the last has been served. */
 static bool gathers_datagrams(int descriptor) {
-    if (cordon_undo.redo.has_drained && cordon_undo.redo.reads) return false;
-    return is_owner(descriptor) && cordon_undo.owner_awaits_reply && !cordon_descriptor(descriptor)->is_examined && cordon_has_only_read();
+    if (cordon_redo.has_drained && cordon_redo.reads) return false;
+    return is_owner(descriptor) && owner()->awaits_reply && !cordon_descriptor(descriptor)->is_examined && cordon_has_only_read();
 }
 
 /* A read that would find nothing is not made, so that the last datagram keeps its checkpoint. A search's runs find the same. */
 static bool finds_no_datagram(int descriptor, int flags) {
-    struct undo *undo = &cordon_undo;
-    if (flags & ~MSG_DONTWAIT || undo->is_handler_shared || !undo->redo.input_bytes || cordon_has_foreign_reads) return false;
-    undo->redo.reads++;
-    if (undo->redo.stage == REDO_RUNNING) return undo->redo.has_drained;
+    if (flags & ~MSG_DONTWAIT || owner()->is_handler_shared || !cordon_redo.input_bytes || cordon_has_foreign_reads) return false;
+    cordon_redo.reads++;
+    if (cordon_redo.stage == REDO_RUNNING) return cordon_redo.has_drained;
     const int status = fcntl(descriptor, F_GETFL);
     const bool may_wait = status < 0 || !(flags || status & O_NONBLOCK);
-    return undo->redo.has_drained = !may_wait && !NEXT(poll)(&(struct pollfd){descriptor, POLLIN, 0}, 1, 0) && cordon_undo_open();
+    return cordon_redo.has_drained = !may_wait && !NEXT(poll)(&(struct pollfd){descriptor, POLLIN, 0}, 1, 0) && cordon_undo_open();
 }
 
 /* A request may run only once its stream has ended. */
 static bool ends_request(int descriptor) {
-    return is_owner(descriptor) && is_live_client(descriptor) && cordon_undo.owner_awaits_reply && cordon_is_owner_certain();
+    return is_owner(descriptor) && is_live_client(descriptor) && owner()->awaits_reply && cordon_is_owner_certain();
 }
 
 #define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
@@ -119,7 +117,7 @@ static size_t stored_bytes(ssize_t length, size_t capacity) { return length < 0 
  * fails with ECONNRESET. */
 #define RECEIVE(descriptor, given_parts, count, flags, call, caller)                                            \
     for (const struct iovec *own = (given_parts);;) {                                                           \
-        bool is_next_datagram = cordon_undo.owner == (descriptor) && has_role(descriptor, ROLE_DATAGRAM);       \
+        bool is_next_datagram = owner()->descriptor == (descriptor) && has_role(descriptor, ROLE_DATAGRAM);     \
         bool gathers = is_next_datagram && gathers_datagrams(descriptor);                                       \
         if (gathers && finds_no_datagram(descriptor, flags)) return errno = EAGAIN, -1;                         \
         cordon_undo_commit();                                                                                   \
@@ -133,7 +131,7 @@ static size_t stored_bytes(ssize_t length, size_t capacity) { return length < 0 
         bool received = length > 0 && !((flags) & MSG_PEEK && has_role(descriptor, ROLE_BACK_END));             \
         received |= !length && stage.iov_len && ends_request(descriptor);                                       \
         if ((flags) & MSG_PEEK) note_examined(descriptor);                                                      \
-        if (received && is_next_datagram) cordon_undo.is_handler_shared = gathers;                              \
+        if (received && is_next_datagram) cordon_share_handler(gathers);                                        \
         if (!cordon_input_rewound(descriptor, received, caller))                                                \
             return cordon_redo_input((flags) & MSG_TRUNC ? NULL : own, length);                                 \
         if (stage.iov_base || !((flags) & MSG_TRUNC)) cordon_take_back_input(own, 0, stored);                   \
@@ -154,7 +152,7 @@ static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int 
         if (cordon_note_input(descriptor, result > 0, caller)) cordon_watch_return(caller);
         return result;
     }
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     bool drains_again = redo->stage == REDO_RUNNING && redo->has_drained && !redo->replied && is_owner(descriptor);
     if (drains_again && redo->reads++ < READS_MAX) return errno = EAGAIN, -1;
     char *staged = flags & MSG_TRUNC || !buffer ? NULL : cordon_staging_for_read(descriptor, capacity, flags);
@@ -273,7 +271,7 @@ int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned co
                            struct timespec *timeout) {
     cordon_undo_commit();
     cordon_end_request();
-    cordon_undo.owned = false;
+    cordon_disown();
     if (!count || !cordon_undo_wanted() || (count > 1 && !hears_of_leftovers(descriptor, flags))) {
         /* The program gets the whole batch, but that may be a single datagram. */
         cordon_stage_input(descriptor, SIZE_MAX, flags);
@@ -311,7 +309,7 @@ static bool answers_dropped_datagram(int descriptor, const void *to, socklen_t t
 
 /* An empty write only tests the connection, so it cannot be the reply to a suspect's attack. */
 static bool only_probes_suspect(int descriptor, const struct iovec *parts, size_t count) {
-    return cordon_undo.verdict == SUSPECTED && is_live_client(descriptor) && count && !capacity_of(parts, count);
+    return owner()->verdict == SUSPECTED && is_live_client(descriptor) && count && !capacity_of(parts, count);
 }
 
 #define SEND(descriptor, parts, count, call)                                                                    \
@@ -355,7 +353,7 @@ ssize_t cordon_logged_sendmsg(int descriptor, const struct msghdr *message, int 
 
 int cordon_logged_sendmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags) {
     cordon_undo_commit();
-    cordon_undo.has_replied = true;
+    cordon_note_replies();
     if (!answers_dropped_datagram(descriptor, NULL, 0)) return sendmmsg(descriptor, messages, count, flags);
     for (unsigned sent = 0; sent < count; sent++) {
         const struct msghdr *header = &messages[sent].msg_hdr;
@@ -387,18 +385,10 @@ void cordon_undo_discarding(int descriptor) {
     if (is_owner(descriptor)) cordon_serving.has_peeked = false;
 }
 
-/* The pass calls this before `accept`. */
-void cordon_undo_accept(void) {
-    cordon_undo.accepts = true;
-    cordon_undo_commit();
-    cordon_end_request();
-    cordon_undo.owned = cordon_undo.is_handler_shared = false;
-}
-
 /* ---- Waits. A wait for one descriptor is usually part of a handler, and not an event loop. */
 
 static void before_wait(bool is_loop, struct frame *caller) {
-    cordon_undo.redo.has_reached_wait = is_loop;
+    cordon_redo.has_reached_wait = is_loop;
     cordon_undo_commit();
     cordon_end_request();
     cordon_record_wait();
@@ -408,11 +398,11 @@ static void before_wait(bool is_loop, struct frame *caller) {
 /* A thread that has handed the set over for good never waits on it again. */
 static struct descriptor *before_epoll(int watcher, struct frame *caller) {
     struct descriptor *set = cordon_descriptor_added(watcher);
-    const bool has_waited = cordon_undo.watcher == watcher;
-    cordon_undo.watcher = watcher;
+    const bool has_waited = owner()->watcher == watcher;
+    cordon_note_watcher(watcher);
     before_wait(true, caller);
     if (!set) return NULL;
-    if (set->waiter != &cordon_undo && __atomic_exchange_n(&set->waiter, &cordon_undo, __ATOMIC_RELAXED) && has_waited)
+    if (set->waiter != THIS_THREAD && __atomic_exchange_n(&set->waiter, THIS_THREAD, __ATOMIC_RELAXED) && has_waited)
         set->has_several_waiters = true;
     __atomic_add_fetch(&set->waiting, 1, __ATOMIC_RELAXED);
     return set;
@@ -454,9 +444,9 @@ static bool polls_owner(const struct pollfd *descriptors, nfds_t count) {
 }
 
 static bool selects_owner(int count, const fd_set *readable, const fd_set *writable) {
-    const int owner = cordon_undo.owner;
-    if (!cordon_undo.owned || owner >= count || owner >= FD_SETSIZE) return false;
-    return readable && FD_ISSET(owner, readable) && !(writable && FD_ISSET(owner, writable));
+    const int number = owner()->descriptor;
+    if (!has_owner() || number >= count || number >= FD_SETSIZE) return false;
+    return readable && FD_ISSET(number, readable) && !(writable && FD_ISSET(number, writable));
 }
 
 #define WAIT(is_for_owner, may_sleep, call)                              \

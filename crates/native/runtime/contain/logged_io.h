@@ -37,7 +37,7 @@ char *cordon_stage_input(int descriptor, size_t capacity, int flags);
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length);
 void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length);
 /* Whether input from this descriptor needs a checkpoint of its own, because it follows a reply or a signal. */
-static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !(cordon_undo.owner_awaits_reply && cordon_undo.valid); }
+static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !(owner()->awaits_reply && cordon_log.valid); }
 bool cordon_opened_since_checkpoint(int descriptor);
 static inline bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
 

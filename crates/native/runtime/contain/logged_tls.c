@@ -53,7 +53,7 @@ static int receive(struct call call, void *session, void *buffer, int capacity, 
     bool continues = staged;
     if (!continues) cordon_undo_commit(), staged = cordon_stage_input(descriptor, capacity, 0);
     int length = read_paused(call, session, staged ? staged : buffer, capacity);
-    cordon_undo.repeatable = cordon_undo.redo.sequel.is_whole = false;
+    cordon_undo.repeatable = cordon_redo.sequel.is_whole = false;
     if (continues && (length <= 0 || !starts_request(descriptor))) return cordon_unstage(buffer, staged, length), length;
     if (staged) cordon_deliver_input(&(struct iovec){buffer, capacity}, staged, length > 0 ? length : 0);
     cordon_undo_commit();
@@ -64,7 +64,7 @@ static int receive(struct call call, void *session, void *buffer, int capacity, 
     }
     cordon_take_back_input(&(struct iovec){buffer, capacity}, 0, length);
     /* Reading on to the reset leaves OpenSSL in a state that makes `SSL_get_error` report it. */
-    do length = read_paused(call, session, cordon_undo.memory, STAGED_BYTES_MAX);
+    do length = read_paused(call, session, cordon_log.memory, STAGED_BYTES_MAX);
     while (length > 0);
     return length;
 }

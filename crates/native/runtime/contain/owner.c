@@ -1,4 +1,5 @@
 /* Follows whose request a thread is running. That client is the *owner*, who is dropped and named if it faults. */
+#define CHANGES_OWNER
 #include <pthread.h>
 #include <semaphore.h>
 
@@ -6,32 +7,73 @@
 #include "../record/descriptors.h"
 #include "undo.h"
 
+__thread struct owner cordon_owner;
+
 static bool is_loop(const struct frame *frame) {
-    for (unsigned index = 0; index < cordon_undo.loop_frame_count; index++)
-        if (cordon_undo.loop_frames[index] == frame) return cordon_undo.loop_returns[index] == frame->return_address;
+    for (unsigned index = 0; index < cordon_owner.loop_frame_count; index++)
+        if (cordon_owner.loop_frames[index] == frame) return cordon_owner.loop_returns[index] == frame->return_address;
     return false;
 }
 
 /* A loop that has read for itself may call several functions for one request. */
 bool cordon_ends_handler(const struct frame *frame) {
-    return is_loop(frame->caller) && (!cordon_undo.owned || !cordon_undo.owned_by_loop || is_loop(frame));
+    return is_loop(frame->caller) && (cordon_owner.tie != IN_LOOP || is_loop(frame));
 }
 
 bool cordon_has_returned_to_loop(void) { return is_loop(cordon_undo.saved_frame.frame); }
 
 void cordon_save_ownership(void) {
-    cordon_undo_save(&cordon_undo.owned, (char *)cordon_undo.loop_frames - (char *)&cordon_undo.owned);
+    cordon_undo_save(&cordon_owner, offsetof(struct owner, loop_frames));
 }
 
 void cordon_end_handler(void) {
-    if (cordon_undo.is_handler_shared) cordon_save_ownership();
-    cordon_undo.owned = cordon_undo.owner_awaits_reply = cordon_undo.is_handler_shared = cordon_undo.has_left_handler = false;
+    if (cordon_owner.is_handler_shared) cordon_save_ownership();
+    cordon_owner.tie = UNTIED;
+    cordon_owner.awaits_reply = cordon_owner.is_handler_shared = false;
 }
+
+void cordon_leave_handler(void) {
+    const bool was_tied = cordon_owner.tie != UNTIED;
+    cordon_end_handler();
+    if (was_tied) cordon_owner.tie = LEFT_HANDLER;
+}
+
+void cordon_note_handler_top(uintptr_t watched) {
+    if (has_owner() && cordon_owner.handler_top < watched) cordon_owner.handler_top = watched;
+}
+
+void cordon_disown(void) {
+    if (has_owner()) cordon_owner.tie = UNTIED;
+}
+
+void cordon_resume_owner(enum tie tie, bool awaits_reply) {
+    cordon_owner.tie = tie;
+    cordon_owner.awaits_reply = awaits_reply;
+}
+
+void cordon_note_answer(int descriptor) {
+    if (cordon_owner.descriptor == descriptor) cordon_owner.awaits_reply = false;
+}
+
+void cordon_note_closing(int descriptor) {
+    cordon_note_answer(descriptor);
+    if (cordon_owner.descriptor == descriptor) cordon_disown();
+}
+
+void cordon_note_any_wait(void) {
+    cordon_owner.has_waited = true;
+    cordon_serving.runs_on = false;
+}
+
+void cordon_note_replies(void) { cordon_owner.has_replied = true; }
+void cordon_note_watcher(int watcher) { cordon_owner.watcher = watcher; }
+void cordon_share_handler(bool is_shared) { cordon_owner.is_handler_shared = is_shared; }
+void cordon_set_verdict(enum verdict verdict) { cordon_owner.verdict = verdict; }
 
 /* A repeated run may pass the ends of other requests on its way to the one that had the fault. */
 void cordon_end_request(void) {
-    cordon_undo.has_refused = false;
-    if (cordon_undo.enlargement.bytes || cordon_undo.pauses) return;
+    cordon_log.has_refused = false;
+    if (cordon_log.enlargement.bytes || cordon_log.pauses) return;
     cordon_serving.runs_on = false;
     cordon_end_loans();
 }
@@ -40,7 +82,7 @@ void cordon_end_request(void) {
 static __thread bool is_owner_inherited;
 
 static void start_child(void) {
-    cordon_undo.has_refused = false;
+    cordon_log.has_refused = false;
     is_owner_inherited = true;
 }
 
@@ -53,15 +95,23 @@ void cordon_undo_next_job(void) {
     cordon_end_request();
 }
 
+/* The pass calls this before `accept`. */
+void cordon_undo_accept(void) {
+    cordon_owner.accepts = true;
+    cordon_undo_commit();
+    cordon_end_request();
+    cordon_disown();
+    cordon_owner.is_handler_shared = false;
+}
+
 void cordon_undo_waiting(struct frame *frame) {
-    struct undo *undo = &cordon_undo;
     cordon_end_handler();
     cordon_watch_return(NULL);
     cordon_note_request(-1);
-    undo->has_replied = false;
-    for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
-        undo->loop_frames[undo->loop_frame_count] = frame;
-        undo->loop_returns[undo->loop_frame_count++] = frame->return_address;
+    cordon_owner.has_replied = false;
+    for (cordon_owner.loop_frame_count = 0; cordon_owner.loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
+        cordon_owner.loop_frames[cordon_owner.loop_frame_count] = frame;
+        cordon_owner.loop_returns[cordon_owner.loop_frame_count++] = frame->return_address;
         if (!cordon_is_clone(frame->return_address)) break;
     }
 }
@@ -69,15 +119,14 @@ void cordon_undo_waiting(struct frame *frame) {
 /* A thread that still had work for an answered client would not sleep. But a request may end with a silence, and a
  * handler may glance at its connection. */
 void cordon_note_awaited(bool has_idled) {
-    struct undo *undo = &cordon_undo;
-    if (undo->pauses) return;
-    if (has_idled && !undo->owner_awaits_reply) cordon_end_handler();
-    undo->has_awaited_owner |= has_idled || !undo->owner_awaits_reply;
+    if (cordon_log.pauses) return;
+    if (has_idled && !cordon_owner.awaits_reply) cordon_end_handler();
+    cordon_owner.is_awaited |= has_idled || !cordon_owner.awaits_reply;
 }
 
 static bool is_queue(const void *queue) {
-    for (unsigned index = 0; index < cordon_undo.queue_count && index < QUEUES_MAX; index++)
-        if (cordon_undo.queues[index] == queue) return true;
+    for (unsigned index = 0; index < cordon_owner.queue_count && index < QUEUES_MAX; index++)
+        if (cordon_owner.queues[index] == queue) return true;
     return false;
 }
 
@@ -85,18 +134,17 @@ static bool is_queue(const void *queue) {
  * it only casts doubt on whose work follows. */
 void cordon_note_lock(const void *queue) {
     static __thread const void *lock_of_requests;
-    struct undo *undo = &cordon_undo;
-    if (!is_queue(queue) || undo->pauses) return;
-    if (undo->owned && undo->owner_awaits_reply) lock_of_requests = queue;
-    queue == lock_of_requests ? (void)(undo->owned_by_loop = true) : cordon_end_handler();
+    if (!is_queue(queue) || cordon_log.pauses) return;
+    if (has_owner() && cordon_owner.awaits_reply) lock_of_requests = queue;
+    if (queue != lock_of_requests) cordon_end_handler();
+    else if (has_owner()) cordon_owner.tie = IN_LOOP;
     cordon_end_request();
 }
 
 void cordon_note_wait(const void *queue) {
-    struct undo *undo = &cordon_undo;
-    if (undo->pauses || (undo->owned && !is_owner_inherited && !is_queue(queue))) return;
-    if (!is_queue(queue)) undo->queues[undo->queue_count++ % QUEUES_MAX] = queue;
-    undo->has_replied = false;
+    if (cordon_log.pauses || (has_owner() && !is_owner_inherited && !is_queue(queue))) return;
+    if (!is_queue(queue)) cordon_owner.queues[cordon_owner.queue_count++ % QUEUES_MAX] = queue;
+    cordon_owner.has_replied = false;
     cordon_end_handler();
     cordon_end_request();
 }
@@ -113,8 +161,8 @@ WRAPPER int sem_timedwait(sem_t *semaphore, const struct timespec *until) {
 
 /* A semaphore is a lock if the thread posts it again with no input in between. */
 WRAPPER int sem_post(sem_t *semaphore) {
-    for (unsigned index = 0; !cordon_undo.owned && index < QUEUES_MAX; index++)
-        if (cordon_undo.queues[index] == semaphore) cordon_undo.queues[index] = NULL;
+    for (unsigned index = 0; !has_owner() && index < QUEUES_MAX; index++)
+        if (cordon_owner.queues[index] == semaphore) cordon_owner.queues[index] = NULL;
     return NEXT(sem_post)(semaphore);
 }
 
@@ -122,81 +170,78 @@ WRAPPER int sem_post(sem_t *semaphore) {
 void cordon_undo_sleep(void) {
     static const char any_sleep;
     cordon_undo_commit();
-    if (!(cordon_undo.owned && cordon_undo.owner_awaits_reply) && !cordon_undo.accepts) cordon_note_wait(&any_sleep);
+    if (!(has_owner() && cordon_owner.awaits_reply) && !cordon_owner.accepts) cordon_note_wait(&any_sleep);
 }
 
 /* A library may have closed the connection, and another thread may have given its number to a new client. */
 static const struct descriptor *owner_entry(void) {
-    const struct descriptor *entry = cordon_descriptor(cordon_undo.owner);
-    return entry && entry->connection && entry->connection == cordon_undo.owner_connection ? entry : NULL;
+    const struct descriptor *entry = cordon_descriptor(cordon_owner.descriptor);
+    return entry && entry->connection && entry->connection == cordon_owner.connection ? entry : NULL;
 }
 
 static bool answers_for_owner(const struct descriptor *source) {
-    const struct descriptor *owner = cordon_undo.owned && !cordon_undo.owned_by_loop ? owner_entry() : NULL;
-    if (!owner || owner->role == ROLE_BACK_END) return false;
+    const struct descriptor *asker = cordon_owner.tie == IN_HANDLER ? owner_entry() : NULL;
+    if (!asker || asker->role == ROLE_BACK_END) return false;
     return source->role == ROLE_BACK_END ||
-           (owner->role == ROLE_CLIENT && source->role == ROLE_DATAGRAM && source->listener == CORDON_UNBOUND);
+           (asker->role == ROLE_CLIENT && source->role == ROLE_DATAGRAM && source->listener == CORDON_UNBOUND);
 }
 
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
-    struct undo *undo = &cordon_undo;
     cordon_poll();
     struct descriptor *source = cordon_descriptor(descriptor);
     if (!source) return false;
     if (received) cordon_note_request(descriptor), source->owes_answer = false;
     if (source->is_pipe) cordon_note_wait(source);
     if (answers_for_owner(source)) {
-        undo->has_heard_back_end = true;
+        cordon_owner.has_heard_back_end = true;
         return received && cordon_undo_wanted();
     }
-    if (!is_owner(descriptor) && is_connection(source)) undo->owned = false;
+    if (!is_owner(descriptor) && is_connection(source)) cordon_disown();
     if (!received || !cordon_undo_wanted()) return false;
     if (!is_live_client(descriptor) && source->role != ROLE_DATAGRAM && source->role != ROLE_BACK_END) return false;
     cordon_end_request();
-    undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner) && owner_entry();
-    undo->owned = undo->owner_awaits_reply = true;
-    undo->has_replied = undo->has_heard_back_end = undo->has_awaited_owner = undo->is_owner_dropped = is_owner_inherited = false;
-    undo->verdict = undo->redo.clears_inputs ? CLEARED : UNJUDGED;
-    undo->owned_by_loop = is_loop(caller);
-    undo->handler_top = 0;
-    undo->has_waited = false;
-    undo->owner = descriptor;
-    undo->owner_connection = source->connection;
-    undo->owner_input_ns = cordon_serving.recorded_ns;
+    cordon_owner.is_handler_shared |= cordon_owner.awaits_reply && cordon_owner.descriptor != descriptor && is_live_client(cordon_owner.descriptor) && owner_entry();
+    cordon_owner.awaits_reply = true;
+    cordon_owner.has_replied = cordon_owner.has_heard_back_end = cordon_owner.is_awaited = cordon_owner.is_dropped = is_owner_inherited = false;
+    cordon_owner.verdict = cordon_redo.clears_inputs ? CLEARED : UNJUDGED;
+    cordon_owner.tie = is_loop(caller) ? IN_LOOP : IN_HANDLER;
+    cordon_owner.handler_top = 0;
+    cordon_owner.has_waited = false;
+    cordon_owner.descriptor = descriptor;
+    cordon_owner.connection = source->connection;
+    cordon_owner.input_ns = cordon_serving.recorded_ns;
     return true;
 }
 
 void cordon_note_output(int descriptor) {
-    struct undo *undo = &cordon_undo;
     cordon_note_message(descriptor);
-    undo->has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
-    if (undo->pauses) return;
+    cordon_owner.has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
+    if (cordon_log.pauses) return;
     /* A worker may find its next job with no call that shows it. */
     if (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)) cordon_serving.runs_on = false;
-    if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
-    if (undo->owner != descriptor) return;
-    if (undo->owner_awaits_reply) cordon_note_job_done();
-    if (undo->owned && undo->verdict == SUSPECTED) {
+    if (cordon_owner.verdict == SUSPECTED && cordon_owner.descriptor != descriptor && has_role(descriptor, ROLE_CLIENT)) cordon_owner.verdict = CLEARED;
+    if (cordon_owner.descriptor != descriptor) return;
+    if (cordon_owner.awaits_reply) cordon_note_job_done();
+    if (has_owner() && cordon_owner.verdict == SUSPECTED) {
         /* It had been answered before the fault, so this is the reply to the attack. */
-        undo->verdict = UNJUDGED;
+        cordon_owner.verdict = UNJUDGED;
         cordon_drop_owner();
-    } else if (!undo->owned && undo->has_left_handler && owner_entry()) {
+    } else if (cordon_owner.tie == LEFT_HANDLER && owner_entry()) {
         /* The loop has read in one function, and runs the requests in another. */
         cordon_save_ownership();
-        undo->owned = undo->owned_by_loop = true;
+        cordon_owner.tie = IN_LOOP;
     }
 }
 
 void cordon_drop_owner(void) {
-    struct undo *undo = &cordon_undo;
-    if (undo->is_handler_shared) return (void)(cordon_serving.is_redone = true);
-    if (!undo->owned || !owner_entry() || undo->verdict == CLEARED || undo->verdict == SUSPECTED) return;
-    cordon_drop(undo->owner, undo->owner_input_ns);
-    cordon_serving.is_dropped = undo->is_owner_dropped = true;
+    if (cordon_owner.is_handler_shared) return (void)(cordon_serving.is_redone = true);
+    if (!has_owner() || !owner_entry() || cordon_owner.verdict == CLEARED || cordon_owner.verdict == SUSPECTED) return;
+    cordon_drop(cordon_owner.descriptor, cordon_owner.input_ns);
+    cordon_serving.is_dropped = cordon_owner.is_dropped = true;
 }
 
 /* A program has the hook because it runs one client's work at another's time. */
 bool cordon_is_owner_certain(void) {
     const struct undo *undo = &cordon_undo;
-    return undo->owned && !undo->is_handler_shared && !undo->owned_by_loop && !undo->attempt && undo->verdict == UNJUDGED;
+    return cordon_owner.tie == IN_HANDLER && !cordon_owner.is_handler_shared && !undo->attempt && cordon_owner.verdict == UNJUDGED;
 }

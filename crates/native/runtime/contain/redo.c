@@ -24,6 +24,8 @@
 #include "logged_io.h"
 
 enum { CLOSED = -1, STALLS_MAX = 20 };
+
+__thread struct redo cordon_redo;
 /* How many threads are in a redo, or CLOSED. */
 static int redos;
 
@@ -42,7 +44,7 @@ static bool enter_redo(void) {
 
 static void leave_redo(void) { __atomic_sub_fetch(&redos, 1, __ATOMIC_SEQ_CST); }
 
-static char *replies(void) { return cordon_undo.memory + REPLIES_OFFSET; }
+static char *replies(void) { return cordon_log.memory + REPLIES_OFFSET; }
 
 static size_t total_bytes(const struct iovec *parts, size_t count) {
     size_t bytes = 0;
@@ -51,21 +53,21 @@ static size_t total_bytes(const struct iovec *parts, size_t count) {
     return bytes;
 }
 
-static bool is_blaming(void) { return !cordon_undo.redo.acknowledged && cordon_undo.redo.too_long; }
+static bool is_blaming(void) { return !cordon_redo.acknowledged && cordon_redo.too_long; }
 
 /* The search has left `too_short` at the number of inputs that the fault needs. The next run is a real one. */
 static void blame(void) {
     struct undo *undo = &cordon_undo;
-    struct redo *redo = &undo->redo;
+    struct redo *redo = &cordon_redo;
     redo->too_long = 0;
     const bool is_spared = redo->too_short == 1 && has_role(redo->source, ROLE_BACK_END) && cordon_is_out_of_failures();
     redo->clears_inputs = redo->too_short == 0 || is_spared;
     redo->sequel.is_due = redo->clears_inputs && redo->sequel.is_needed;
     undo->repeatable &= !redo->sequel.is_needed;
-    if (redo->clears_inputs) return (void)(undo->verdict = CLEARED);
+    if (redo->clears_inputs) return cordon_set_verdict(CLEARED);
     /* A fault may need several inputs of a batch. And a program may have waited for a withheld sequel. */
     if (redo->input_count > 1 || redo->sequel.is_needed)
-        cordon_live_contained(&redo->fault, CORDON_REWOUND);
+        cordon_note_containment(&redo->fault, CORDON_REWOUND);
     else
         cordon_accuse(&redo->fault, redo->source);
     cordon_serving.is_redone = false;
@@ -75,12 +77,12 @@ static void blame(void) {
 
 /* The fault needs none of this client's unanswered input. */
 static void clear_doubtful_owner(void) {
-    if (cordon_undo.owned_by_loop || !cordon_undo.owned) cordon_undo.verdict = CLEARED;
+    if (owner()->tie != IN_HANDLER) cordon_set_verdict(CLEARED);
 }
 
 /* The caller has prepared the rewind. */
 static _Noreturn void run_again(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     bool has_middle = redo->too_long - redo->too_short > 1;
     redo->is_confirming = !has_middle && redo->boundary < redo->input_bytes;
     redo->prefix = has_middle            ? redo->too_short + (redo->too_long - redo->too_short) / 2
@@ -101,14 +103,14 @@ static _Noreturn void run_again(void) {
 /* Work that was acknowledged is undone at this point, or input is withheld. So if the search cannot go on, nothing may.
  * Only private memory is then lost, as in any crash. */
 static void prepare_next_run(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if ((!is_blaming() && redo->prefix == redo->input_bytes) || !cordon_prepare_rewind()) cordon_end_worker(&redo->fault);
 }
 
 /* Some programs give up a client whose read fails for now, and others one whose read is short. Either ends the run early,
  * so an input is needed only if the fault stays away both times, or for the whole turn. */
 static _Noreturn void continue_blaming(bool has_fault) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     prepare_next_run();
     redo->leaves_a_byte = !has_fault && !redo->leaves_a_byte && !redo->has_reached_wait;
     if (!redo->leaves_a_byte) *(has_fault ? &redo->too_long : &redo->too_short) = redo->prefix;
@@ -116,7 +118,7 @@ static _Noreturn void continue_blaming(bool has_fault) {
 }
 
 static _Noreturn void continue_search(bool has_every_reply) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     prepare_next_run();
     if (has_every_reply) redo->boundary = redo->text_end;
     *(has_every_reply ? &redo->too_long : &redo->too_short) = redo->prefix;
@@ -124,14 +126,14 @@ static _Noreturn void continue_search(bool has_every_reply) {
 }
 
 static _Noreturn void run_whole_input(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     prepare_next_run();
     redo->too_short = redo->too_long = redo->boundary = redo->input_bytes;
     run_again();
 }
 
 static void try_searching(const struct cordon_fault *fault) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (!enter_redo()) return;
     if (!(redo->replied ? cordon_prepare_rewind_to_read() : cordon_prepare_rewind())) return leave_redo();
     redo->sequel.is_needed = !redo->replied && !cordon_undo.repeatable;
@@ -155,7 +157,7 @@ static void try_searching(const struct cordon_fault *fault) {
 }
 
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     cordon_sequel_end();
     if (redo->stage == REDO_RUNNING && redo->is_confirming && !is_blaming()) {
         /* A prefix that was extended to the end of its text may hold a further request. And if no prefix was too short,
@@ -168,23 +170,23 @@ void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
 }
 
 void cordon_redo_forget_read(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (redo->replied) redo->replied = redo->input_bytes = 0;
 }
 
 void cordon_try_blaming(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
-    if (undo->redo.input_bytes && undo->repeatable) try_searching(fault);
+    if (cordon_redo.input_bytes && undo->repeatable) try_searching(fault);
 }
 
 void cordon_try_clearing(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
-    if (undo->redo.input_bytes && !undo->repeatable && undo->redo.sequel.is_whole) try_searching(fault);
+    if (cordon_redo.input_bytes && !undo->repeatable && cordon_redo.sequel.is_whole) try_searching(fault);
 }
 
 /* The kept locks break the program's order of locking, so this may be a deadlock. A rewind gives up those of an unseen run. */
 void cordon_redo_stalled(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (!cordon_redo_is_unseen()) return cordon_undo_commit();
     prepare_next_run();
     if (++redo->stalls == STALLS_MAX) redo->too_short = 0, redo->too_long = 1;
@@ -192,7 +194,7 @@ void cordon_redo_stalled(void) {
 }
 
 void cordon_redo_finish(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (redo->stage == REDO_IDLE) return;
     redo->stage = REDO_IDLE;
     cordon_release_kept_locks();
@@ -201,11 +203,11 @@ void cordon_redo_finish(void) {
 
 void cordon_redo_leave(void) {
     leave_redo();
-    pthread_sigmask(SIG_SETMASK, &cordon_undo.redo.signal_mask, NULL);
+    pthread_sigmask(SIG_SETMASK, &cordon_redo.signal_mask, NULL);
 }
 
 size_t cordon_redo_allowance(size_t index, size_t bytes) {
-    const struct redo *redo = &cordon_undo.redo;
+    const struct redo *redo = &cordon_redo;
     if (is_blaming()) return index + 1 < redo->prefix ? bytes : redo->leaves_a_byte && bytes > 1;
     return index + 1 < redo->input_count ? bytes : redo->prefix;
 }
@@ -214,7 +216,7 @@ static bool is_text(unsigned char byte) { return byte >= ' ' || byte == '\t' || 
 
 /* Follows the checkpoint, and returns whether this is one of a search's runs. */
 static bool starts_run(int descriptor) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     redo->reads = 0;
     if (!redo->too_long) cordon_redo_finish();
     if (redo->stage != REDO_REWINDING) return false;
@@ -224,8 +226,8 @@ static bool starts_run(int descriptor) {
 }
 
 ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
-    struct redo *redo = &cordon_undo.redo;
-    if (!starts_run(cordon_undo.owner)) {
+    struct redo *redo = &cordon_redo;
+    if (!starts_run(owner()->descriptor)) {
         if (length > 0 && cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ) redo->input_bytes = length;
         if (!redo->sequel.is_due) redo->sequel = (struct sequel){.is_whole = redo->input_bytes};
         return length;
@@ -241,14 +243,14 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
 }
 
 void cordon_redo_committing(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (redo->stage == REDO_REWINDING) return;
     if (redo->stage == REDO_RUNNING) {
         if (is_blaming()) continue_blaming(false);
         if (redo->replied < redo->acknowledged) redo->is_confirming ? run_whole_input() : continue_search(false);
         if (redo->is_confirming) {
-            cordon_accuse(&redo->fault, cordon_undo.owner);
-            cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+            cordon_accuse(&redo->fault, owner()->descriptor);
+            cordon_drop(owner()->descriptor, owner()->input_ns);
         }
     }
     cordon_sequel_end();
@@ -257,11 +259,11 @@ void cordon_redo_committing(void) {
     cordon_redo_finish();
 }
 
-bool cordon_redo_is_unseen(void) { return cordon_undo.redo.stage == REDO_RUNNING && is_blaming(); }
+bool cordon_redo_is_unseen(void) { return cordon_redo.stage == REDO_RUNNING && is_blaming(); }
 
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count) {
-    struct redo *redo = &cordon_undo.redo;
-    if (redo->stage != REDO_RUNNING || cordon_undo.pauses || descriptor != cordon_undo.owner || !count) return -1;
+    struct redo *redo = &cordon_redo;
+    if (redo->stage != REDO_RUNNING || cordon_log.pauses || descriptor != owner()->descriptor || !count) return -1;
     size_t left = redo->acknowledged - redo->replied, bytes = total_bytes(parts, count);
     if (!left) return -1;
     for (size_t at = 0; at < left && at < bytes; at += parts++->iov_len) {
@@ -272,32 +274,32 @@ ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t co
     if (bytes >= left && !redo->is_confirming && redo->prefix < redo->input_bytes) continue_search(true);
     if (bytes > left) run_whole_input();
     redo->replied += bytes;
-    cordon_undo.owner_awaits_reply = false;
+    cordon_note_answer(descriptor);
     return (ssize_t)bytes;
 }
 
 bool cordon_redo_is_over(void) {
-    const struct redo *redo = &cordon_undo.redo;
+    const struct redo *redo = &cordon_redo;
     return redo->prefix == redo->input_bytes && redo->replied == redo->acknowledged;
 }
 
 /* Whether anyone who sees or changes what the work has used would have to take one of its locks. */
 static bool is_sealed(void) {
     const struct undo *undo = &cordon_undo;
-    if (undo->has_looked_outside || undo->has_forgotten_lock || cordon_has_shared_memory()) return false;
+    if (undo->has_looked_outside || cordon_has_forgotten_lock() || cordon_has_shared_memory()) return false;
     return __libc_single_threaded || !cordon_undo_log.has_used_atomics;
 }
 
 bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count) {
     const struct undo *undo = &cordon_undo;
-    if (!cordon_undo_open() || undo->redo.stage != REDO_IDLE || !undo->redo.input_bytes || !undo->repeatable) return false;
-    if (undo->enlargement.bytes || undo->enlargement.refusal_count || !is_sealed()) return false;
+    if (!cordon_undo_open() || cordon_redo.stage != REDO_IDLE || !cordon_redo.input_bytes || !undo->repeatable) return false;
+    if (cordon_log.enlargement.bytes || cordon_log.enlargement.refusal_count || !is_sealed()) return false;
     return is_owner(descriptor) && is_live_client(descriptor) && count && cordon_undo_is_roomy() &&
-           undo->redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX && cordon_is_stream(descriptor);
+           cordon_redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX && cordon_is_stream(descriptor);
 }
 
 bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (!cordon_undo_open() || sent != (ssize_t)total_bytes(parts, count)) return false;
     for (size_t index = 0; index < count; redo->replied += parts[index++].iov_len)
         memcpy(replies() + redo->replied, parts[index].iov_base, parts[index].iov_len);
@@ -306,12 +308,12 @@ bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
 
 /* The pass calls this after a clock or a generator, whose `result` it replaces. The call has also filled `filled`. */
 uint64_t cordon_undo_reading(uint64_t result, void *filled, size_t bytes) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (!cordon_undo_open() || !is_at_client()) return result;
     struct reading {
         const void *caller;
         uint64_t result;
-    } *reading = (struct reading *)(cordon_undo.memory + READINGS_OFFSET + redo->readings_used);
+    } *reading = (struct reading *)(cordon_log.memory + READINGS_OFFSET + redo->readings_used);
     if (!filled) bytes = 0;
     size_t end = redo->readings_used + sizeof *reading + bytes;
     if (redo->stage == REDO_RUNNING) {

@@ -15,12 +15,12 @@ struct later_read {
 };
 
 /* They follow the bytes that the checkpoint's input has displaced. */
-static size_t first_offset(void) { return __builtin_align_up(cordon_undo.redo.input_bytes, 8); }
-static struct later_read *read_at(size_t at) { return (struct later_read *)(cordon_undo.memory + DISPLACED_OFFSET + first_offset() + at); }
+static size_t first_offset(void) { return __builtin_align_up(cordon_redo.input_bytes, 8); }
+static struct later_read *read_at(size_t at) { return (struct later_read *)(cordon_log.memory + DISPLACED_OFFSET + first_offset() + at); }
 static size_t size_for(ssize_t result) { return sizeof(struct later_read) + __builtin_align_up(result > 0 ? result : 0, 8); }
 
 void cordon_sequel_keep(const char *staged, ssize_t result, int flags) {
-    struct sequel *sequel = &cordon_undo.redo.sequel;
+    struct sequel *sequel = &cordon_redo.sequel;
     sequel->is_whole &= !(flags & ~(MSG_DONTWAIT | MSG_WAITALL)) && first_offset() + sequel->bytes + size_for(result) <= STAGED_BYTES_MAX;
     if (!sequel->is_whole) return;
     struct later_read *kept = read_at(sequel->bytes);
@@ -31,8 +31,8 @@ void cordon_sequel_keep(const char *staged, ssize_t result, int flags) {
 }
 
 bool cordon_sequel_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *result) {
-    struct sequel *sequel = &cordon_undo.redo.sequel;
-    if (!sequel->is_due || descriptor != cordon_undo.redo.source) return false;
+    struct sequel *sequel = &cordon_redo.sequel;
+    if (!sequel->is_due || descriptor != cordon_redo.source) return false;
     const struct later_read *kept = read_at(sequel->used);
     if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || (kept->result > 0 && (size_t)kept->result > capacity)) return cordon_undo_commit(), false;
     cordon_unstage(buffer, kept->bytes, *result = kept->result);
@@ -43,9 +43,9 @@ bool cordon_sequel_read(int descriptor, void *buffer, size_t capacity, int flags
 }
 
 void cordon_sequel_end(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct redo *redo = &cordon_redo;
     if (!redo->sequel.is_due) return;
-    if (redo->sequel.used < redo->sequel.bytes) cordon_drop(redo->source, cordon_undo.owner_input_ns);
+    if (redo->sequel.used < redo->sequel.bytes) cordon_drop(redo->source, owner()->input_ns);
     redo->sequel = (struct sequel){0};
     cordon_redo_leave();
 }

@@ -25,6 +25,8 @@ static uint64_t cells[1 << CELL_BITS];
 static uint64_t rewinds;
 /* A signal's handler, which pauses the log, must not take the news from the load that it has interrupted. */
 static __thread uint64_t known_rewinds[HANDLERS_MAX];
+/* How many cells the thread is counted in. */
+static __thread unsigned shown_count;
 /* How many threads others may be waiting for. */
 static unsigned freezers;
 
@@ -42,8 +44,8 @@ struct shown_set {
 };
 _Static_assert(sizeof(struct shown_set) == SHOWN_BYTES, "the set has its own part of the log's memory");
 
-static struct shown_set *own_set(void) { return (struct shown_set *)(cordon_undo.memory + SHOWN_OFFSET); }
-#define EACH_SHOWN(it) struct shown *it = own_set()->members; (it) < own_set()->members + cordon_undo.shown_count; (it)++
+static struct shown_set *own_set(void) { return (struct shown_set *)(cordon_log.memory + SHOWN_OFFSET); }
+#define EACH_SHOWN(it) struct shown *it = own_set()->members; (it) < own_set()->members + shown_count; (it)++
 
 static uint32_t cell_of(const void *variable, enum change change) {
     return ((uintptr_t)variable * 0x9e3779b97f4a7c15 >> (64 - CELL_BITS) & ~1U) | change;
@@ -56,15 +58,15 @@ static void start_child(void) {
     if (!freezers) return;
     cordon_undo_abandon();
     memset(cells, 0, sizeof cells);
-    freezers = cordon_undo.shown_count = 0;
+    freezers = shown_count = 0;
 }
 
 __attribute__((constructor(101))) static void start_sightings(void) { pthread_atfork(NULL, NULL, start_child); }
 
 static struct shown *find(uint32_t cell) {
-    if (!cordon_undo.shown_count) return NULL;
+    if (!shown_count) return NULL;
     const unsigned place = own_set()->places[cell];
-    return place < cordon_undo.shown_count && own_set()->members[place].cell == cell ? &own_set()->members[place] : NULL;
+    return place < shown_count && own_set()->members[place].cell == cell ? &own_set()->members[place] : NULL;
 }
 
 static union cell set_share(struct shown *shown, uint64_t share) {
@@ -76,14 +78,13 @@ static union cell set_share(struct shown *shown, uint64_t share) {
 }
 
 void cordon_show(const void *variable, enum change change) {
-    struct undo *undo = &cordon_undo;
     if (__libc_single_threaded || !cordon_undo_open() || find(cell_of(variable, change))) return;
-    if (undo->shown_count == SHOWN_MAX) return cordon_undo_commit();
+    if (shown_count == SHOWN_MAX) return cordon_undo_commit();
     struct shown shown = {.cell = cell_of(variable, change)};
     /* A search must be able to undo its run, so others wait for that too. */
     shown.sightings = set_share(&shown, ONE(writers) + (cordon_redo_is_unseen() ? ONE(searchers) : 0)).sightings;
-    own_set()->places[shown.cell] = undo->shown_count;
-    own_set()->members[undo->shown_count++] = shown;
+    own_set()->places[shown.cell] = shown_count;
+    own_set()->members[shown_count++] = shown;
 }
 
 void cordon_sight(const void *variable, enum change change) {
@@ -141,7 +142,7 @@ void cordon_undo_used(const void *variable) {
 bool cordon_undo_loaded(const void *variable) {
     await_additions(cell_of(variable, ADDITION));
     cordon_undo_used(variable);
-    uint64_t *known = &known_rewinds[cordon_undo.pauses % HANDLERS_MAX];
+    uint64_t *known = &known_rewinds[cordon_log.pauses % HANDLERS_MAX];
     const uint64_t before = *known;
     *known = __atomic_load_n(&rewinds, __ATOMIC_SEQ_CST);
     return before != *known;
@@ -158,6 +159,6 @@ void cordon_thaw_shown(void) {
 }
 
 void cordon_forget_shown(bool is_undone) {
-    if (is_undone && cordon_undo.shown_count) __atomic_add_fetch(&rewinds, 1, __ATOMIC_SEQ_CST);
-    while (cordon_undo.shown_count) set_share(&own_set()->members[--cordon_undo.shown_count], 0);
+    if (is_undone && shown_count) __atomic_add_fetch(&rewinds, 1, __ATOMIC_SEQ_CST);
+    while (shown_count) set_share(&own_set()->members[--shown_count], 0);
 }

@@ -72,25 +72,16 @@ static void crash_by_default(int number, bool is_sent) {
     if (is_sent) (void)raise(number);
 }
 
-/* The frame of the outermost running handler, if nothing else has paused the log. */
-static __thread const char *handler_frame;
-
-void cordon_undo_leave_handler(const char *target) {
-    if (!handler_frame || (target > (const char *)THIS_FRAME && target < handler_frame)) return;
-    handler_frame = NULL;
-    cordon_undo.pauses = 0;
-}
-
 static void run_handler(handler own, int number, siginfo_t *information, void *context) {
     cordon_stack_wake();
     cordon_undo_abandon();
     cordon_batch_settle(); /* The handler may read from the same clients. */
     if (!cordon_contain_enabled) return own(number, information, context);
     cordon_undo_pause();
-    const bool is_outermost = cordon_undo.pauses == 1;
-    if (is_outermost) handler_frame = (const char *)THIS_FRAME;
+    const bool is_outermost = cordon_log.pauses == 1;
+    if (is_outermost) cordon_log.handler_frame = (const char *)THIS_FRAME;
     own(number, information, context);
-    if (is_outermost) handler_frame = NULL;
+    if (is_outermost) cordon_log.handler_frame = NULL;
     cordon_undo_abandon();
     cordon_undo_unpause();
 }

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "../base/next.h"
+#include "../judge/judge.h"
 #include "../record/descriptors.h"
 #include "logged_io.h"
 
@@ -40,10 +41,7 @@ char *cordon_staging(size_t capacity) {
 
 /* Freed memory and other threads wait for the commit, and finished work should not wait for the next request. */
 static bool must_not_wait(void) {
-    const struct undo *undo = &cordon_undo;
-    bool has_shown_work = false;
-    for (unsigned index = 0; index < undo->lock_count; index++) has_shown_work |= undo->locks[index].shows_writers;
-    return !undo->owner_awaits_reply || undo->has_claims || has_shown_work || undo->deferred_bytes > PINNED_BYTES_MAX;
+    return !owner()->awaits_reply || cordon_holds_up_others() || cordon_log.deferred_bytes > PINNED_BYTES_MAX;
 }
 
 static bool may_block(int descriptor, size_t capacity, int flags) {
@@ -56,8 +54,8 @@ char *cordon_staging_for_read(int descriptor, size_t capacity, int flags) {
     if (is_owner(descriptor) ? cordon_has_foreign_reads : has_foreign_file_reads) return NULL;
     /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
     bool same_client = cordon_undo_open() && is_at_client() && is_owner(descriptor) && is_live_client(descriptor);
-    if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
-    if (same_client && (cordon_serving.has_peeked || cordon_undo.is_handler_shared || cordon_batch_count() ||
+    if (is_owner(descriptor) && (cordon_redo.replied || cordon_redo.stage != REDO_IDLE)) return NULL;
+    if (same_client && (cordon_serving.has_peeked || owner()->is_handler_shared || cordon_batch_count() ||
                         cordon_descriptor(descriptor)->unread))
         return NULL;
     if (same_client ? must_not_wait() && may_block(descriptor, capacity, flags) : !cordon_opened_since_checkpoint(descriptor)) return NULL;
@@ -79,7 +77,7 @@ static size_t least(size_t one, size_t other) { return one < other ? one : other
 
 /* A signature may come while a dormant read waits. A program that polls its descriptors is armed before it reads. */
 static bool may_be_armed_meanwhile(const struct descriptor *entry, int flags) {
-    return cordon_generation_page[0] && entry && !entry->watched && !entry->is_polled && !(flags & MSG_DONTWAIT) && !cordon_undo.pauses;
+    return cordon_table && entry && !entry->watched && !entry->is_polled && !(flags & MSG_DONTWAIT) && !cordon_log.pauses;
 }
 
 char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
@@ -91,7 +89,7 @@ char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
     bool may_be_undone = entry && (entry->role == ROLE_DATAGRAM || (is_connection(entry) && !(flags & MSG_TRUNC)));
     if (!may_be_undone) return NULL;
     if (!is_armed || cordon_has_foreign_reads || capacity > STAGED_BYTES_MAX) return cordon_take_read_buffer();
-    return cordon_undo_begin() ? cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX : NULL;
+    return cordon_undo_begin() ? cordon_log.memory + LOG_BYTES - STAGED_BYTES_MAX : NULL;
 }
 
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length) {
@@ -100,7 +98,7 @@ void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t 
     const bool saves = length <= STAGED_BYTES_MAX && (!is_borrowed || (length && cordon_undo_wanted() && cordon_undo_begin()));
     displaced_from = length ? parts->iov_base : NULL;
     for (size_t at = 0; at < length; at += parts++->iov_len) {
-        if (saves) memcpy(cordon_undo.memory + DISPLACED_OFFSET + at, parts->iov_base, least(parts->iov_len, length - at));
+        if (saves) memcpy(cordon_log.memory + DISPLACED_OFFSET + at, parts->iov_base, least(parts->iov_len, length - at));
         memcpy(parts->iov_base, staged + at, least(parts->iov_len, length - at));
     }
     displaced_bytes = saves ? length : 0;
@@ -109,7 +107,7 @@ void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t 
 
 /* If the read was not staged, the old bytes are unknown, and zeros at least end a text. */
 void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length) {
-    const char *displaced = cordon_undo.memory + DISPLACED_OFFSET;
+    const char *displaced = cordon_log.memory + DISPLACED_OFFSET;
     /* They may be another coroutine's. */
     if (cordon_has_foreign_reads && length && (parts->iov_base != displaced_from || length > displaced_bytes)) displaced_bytes = 0;
     for (size_t at = 0; at < length; at += parts++->iov_len) {

@@ -1,10 +1,15 @@
-/* The calls between the parts of the code that runs inside a server.
+/* The calls between the floors of the code that runs inside a server. From the top down, those are:
  *
- *   checks/   finds a fault before it takes effect, and asks `cordon_judge` about it.
- *   live/     follows the agent's signatures, reports faults, and decides which to stop.
- *   contain/  records the server's input, and drops the connection that caused a stopped fault.
+ *   live/     starts the runtime, follows the agent's signatures, and hands them on to workers.
+ *   contain/  undoes a stopped request, and drops its client.
+ *   checks/   finds a fault before it takes effect.
+ *   judge/    decides whether a fault is stopped, reported or let through.
+ *   log/      keeps the undo log.
+ *   record/   follows descriptors, and records input.
+ *   base/     reaches the C library and the kernel.
  *
- * The sandbox's library, in replay/, is loaded only in a replay, and then takes the place of live/. */
+ * A floor uses only those below it, except for the few calls in `cordon_upcalls.h`. `scripts/dependencies` checks that.
+ * The sandbox's library, in replay/, is loaded only in a replay, and then takes the place of judge/. */
 #ifndef CORDON_RUNTIME_H
 #define CORDON_RUNTIME_H
 
@@ -16,6 +21,7 @@
 #include <unistd.h>
 
 #include "cordon_formats.h"
+#include "cordon_upcalls.h"
 
 /* ---- checks/ */
 
@@ -23,14 +29,6 @@
  * ignores keys that this program lacks, and replaces the earlier call's names. With `everything`, every
  * check is armed. With neither, the program is dormant. It is safe while other threads run. */
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything);
-
-/* The first word of this page is the generation of the agent's signatures, and live/ maps the agent's
- * file over it. When that word differs from the one last seen, checks/ calls `cordon_live_refresh` before
- * the program handles any more input. So arming needs no thread or signal in the server. */
-extern volatile uint64_t cordon_generation_page[512];
-
-/* Makes that comparison. It follows every call that takes input. */
-void cordon_poll(void);
 
 /* Drops this thread's records of stack variables. Call it before any jump that abandons frames by other means
  * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */
@@ -96,10 +94,6 @@ void cordon_check_crash(int number, const void *context, bool is_fatal);
 void cordon_check_recovery(const void *context);
 /* Comes before a signal's handler, which uses the stack below any call that was waiting. */
 void cordon_stack_wake(void);
-bool cordon_has_crash_handler(int number);
-
-/* Once the program has installed a seccomp filter, the runtime may make only the calls in checks/confinement.c. */
-extern bool cordon_has_own_filter;
 
 /* Around an `exec` of a program that has no runtime. The first gives it the soft limits on memory that this program asked
  * for, and returns the wider ones. The second is for an `exec` that has failed. */
@@ -114,24 +108,32 @@ extern __thread uint32_t cordon_origin;
 
 /* ---- live/ */
 
-enum cordon_decision { CORDON_PROCEED, CORDON_STOP };
-
-/* Whether the program has bound a datagram socket to a port of its choice, or tried to accept a client. */
-extern bool cordon_live_serves;
+/* The first word of this page is the generation of the agent's signatures, and table.c maps the agent's
+ * file over it. When that word differs from the one last seen, `cordon_poll` calls `cordon_live_refresh` before
+ * the program handles any more input. So arming needs no thread or signal in the server. */
+extern volatile uint64_t cordon_generation_page[512];
+/* Once the program has installed a seccomp filter, the runtime may make only the calls in confinement.c. */
+extern bool cordon_has_own_filter;
 /* Runs once, before the program's constructors. */
 void cordon_live_start(void);
 /* Reads the agent's signatures, calls `cordon_arm`, and returns the generation that it read. */
 uint64_t cordon_live_refresh(void);
-/* Whether this is the table's or the mailbox's descriptor, which must not be closed. */
-bool cordon_live_keeps(int descriptor);
-/* Is `close_range` for all but those two. */
+/* Is `close_range` for all but the table's and the mailbox's descriptors. */
 int cordon_live_close_range(unsigned first, unsigned last, int flags);
+
+/* ---- judge/ */
+
+/* With the last, a detector stops a write that has no signature yet. */
+enum cordon_decision { CORDON_PROCEED, CORDON_STOP, CORDON_STOP_UNSIGNED };
+
 /* Decides whether the faulting access goes ahead. It may wait briefly for the committee. */
 enum cordon_decision cordon_judge(const struct cordon_fault *fault);
 /* Whether the fault that is being judged is a crash that would reach the program's own handler. */
 extern __thread bool cordon_may_recover;
 /* Whether this fault would go ahead unreported. Asking has no effect. */
 bool cordon_tolerates(const struct cordon_fault *fault);
+
+/* ---- contain/ */
 
 enum cordon_containment {
     CORDON_REWOUND = 1,     /* The request was undone, and its connection or datagram dropped. */
@@ -140,39 +142,19 @@ enum cordon_containment {
     CORDON_WORKER_ENDED = 4,
 };
 
-/* Tells the agent how a stopped fault is about to be contained. It never waits. */
-void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how);
-
-/* ---- contain/ */
-
-/* Finds the functions that the runtime wraps. A later search would wait for the loader's lock, which a plug-in's
- * constructor may hold, and would clear the program's `dlerror`. */
-void cordon_wrappers_start(void);
+/* These tell the agent that a fault has been stopped, and how it is about to be contained. They never wait. */
+void cordon_note_stop(const struct cordon_fault *fault, enum cordon_decision decision);
+void cordon_note_containment(const struct cordon_fault *fault, enum cordon_containment how);
 /* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
 void cordon_contain_enable(bool enabled);
-extern bool cordon_contain_enabled;
-/* Whether this is in a function that `cordon cc` has compiled. */
-bool cordon_is_compiled(const char *code);
-/* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
- * that is still in quarantine, and that it would neither pass on that block's bytes nor read a stand-in's. Or it
- * is a second free, which will be skipped.
- * It returns only if it lets an access go ahead, or if the program has been disarmed meanwhile. */
-void cordon_contain(const struct cordon_fault *fault, bool intact);
-/* These come before a wild access is judged, and before the program gives up. If the cause may be an allocation that
- * containment made fail, they take that back, or else end the process and report that. */
-void cordon_undo_crashing(const struct cordon_fault *fault);
+/* Comes before the program gives up. If the cause may be an allocation that containment made fail, it takes that back, or
+ * else ends the process and reports that. */
 void cordon_undo_failing(void);
 /* Comes before disarming. It returns false if that must be put off, because a thread needs its log to finish
  * doing answered requests again. */
 bool cordon_contain_wind_down(void);
-/* Like `mmap`, for the runtime's own shared memory, which must not count as the program's. */
-static inline void *cordon_map_unnoted(void *address, size_t bytes, long protection, long flags, long descriptor, long offset) {
-    return (void *)syscall(SYS_mmap, address, bytes, protection, flags, descriptor, offset);
-}
-/* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
-size_t cordon_record_copy(void *buffer, size_t capacity);
 /* Gives the address of the client whose request this thread is running, or returns false unless that is certain.
- * Containment may find it out, and then says so just before `cordon_live_contained`. */
+ * Containment may find it out, and then says so just before `cordon_note_containment`. */
 bool cordon_current_client(struct sockaddr_storage *address);
 /* Whether the fault that is being raised belongs to an attack that has been stopped already, and runs on. */
 bool cordon_continues_attack(const struct cordon_fault *fault);
@@ -183,6 +165,31 @@ bool cordon_continues_attack(const struct cordon_fault *fault);
  * and no destructor has run. `recover` drops the request's client and returns true, or returns false to end
  * the process. Attempts may be nested. No exception or `longjmp` may leave `work`. */
 void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), void *argument);
+
+/* ---- log/ */
+
+/* Whether this is in a function that `cordon cc` has compiled. */
+bool cordon_is_compiled(const char *code);
+
+/* ---- record/ */
+
+extern bool cordon_contain_enabled;
+/* Whether the program has bound a datagram socket to a port of its choice, or tried to accept a client. */
+extern bool cordon_has_served;
+/* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
+size_t cordon_record_copy(void *buffer, size_t capacity);
+
+/* ---- base/ */
+
+/* Finds the functions that the runtime wraps. A later search would wait for the loader's lock, which a plug-in's
+ * constructor may hold, and would clear the program's `dlerror`. */
+void cordon_wrappers_start(void);
+/* Whether this is the table's or the mailbox's descriptor, which must not be closed. */
+bool cordon_live_keeps(int descriptor);
+/* Like `mmap`, for the runtime's own shared memory, which must not count as the program's. */
+static inline void *cordon_map_unnoted(void *address, size_t bytes, long protection, long flags, long descriptor, long offset) {
+    return (void *)syscall(SYS_mmap, address, bytes, protection, flags, descriptor, offset);
+}
 
 /* ---- replay/ */
 

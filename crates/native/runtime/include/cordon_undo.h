@@ -1,4 +1,4 @@
-/* The undo log, as the compiled program and checks/ see it. contain/ implements it.
+/* The undo log, as the compiled program and checks/ see it. log/ implements it.
  *
  * While a thread's log is open, everything that the thread does can be taken back. The log opens at a
  * checkpoint, and closes before anything that cannot be undone. Zeroed state means "closed". */
@@ -32,8 +32,6 @@ static inline bool cordon_undo_open(void) { return cordon_undo_log.end != NULL; 
 /* The addresses that contain/read_buffers.c reserves. */
 #define CORDON_READ_BUFFERS_BYTES ((size_t)1 << 40)
 
-/* Says whether every function of the program enters a clone that logs its stores. */
-void cordon_undo_arming(bool complete);
 /* Around a library's call whose own state need not be undone. */
 void cordon_undo_pause(void);
 void cordon_undo_unpause(void);

@@ -16,52 +16,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "../base/kept.h"
 #include "../base/next.h"
 #include "live.h"
-
-enum { FIRST = CORDON_TABLE_DESCRIPTOR, MAILBOX = FIRST + 1, LAST = CORDON_SPARE_DESCRIPTOR };
-
-static struct stat files[LAST - FIRST + 1];
-
-static bool is_kept_file(int descriptor, const struct stat *file) {
-    return file->st_dev == files[descriptor - FIRST].st_dev && file->st_ino == files[descriptor - FIRST].st_ino;
-}
-
-/* The program may still have replaced it, with `dup2` or a bare system call. */
-bool cordon_live_keeps(int descriptor) {
-    struct stat file = {0};
-    if (descriptor < FIRST || descriptor > LAST || !files[descriptor - FIRST].st_ino) return false;
-    return kernel(SYS_fstat, descriptor, (long)&file, 0, 0) == 0 && is_kept_file(descriptor, &file);
-}
-
-static void set_inherited(int descriptor, bool is_inherited) {
-    if (cordon_live_keeps(descriptor)) kernel(SYS_fcntl, descriptor, F_SETFD, is_inherited ? 0 : FD_CLOEXEC, 0);
-}
-
-void cordon_keep(int descriptor) {
-    kernel(SYS_fstat, descriptor, (long)&files[descriptor - FIRST], 0, 0);
-    set_inherited(descriptor, descriptor == LAST);
-}
-
-/* Copies `file` to `descriptor`, unless that is in use. */
-static bool copy_if_free(long file, int descriptor) {
-    long copy = kernel(SYS_fcntl, file, F_DUPFD_CLOEXEC, descriptor, 0);
-    if (copy != descriptor) kernel(SYS_close, copy, 0, 0, 0);
-    return copy == descriptor;
-}
-
-void cordon_keep_instead(int descriptor, int file) {
-    if (cordon_live_keeps(descriptor)) kernel(SYS_dup3, file, descriptor, O_CLOEXEC, 0);
-    else if (!copy_if_free(file, descriptor)) return;
-    cordon_keep(descriptor);
-}
-
-void cordon_keep_table(int descriptor) {
-    int other = descriptor == FIRST ? LAST : FIRST;
-    cordon_keep(descriptor);
-    files[other - FIRST] = files[descriptor - FIRST];
-    cordon_keep_instead(other, descriptor);
-}
 
 static char *append_number(char *end, unsigned number) {
     unsigned unit = 1;
@@ -96,7 +53,7 @@ void cordon_reopen_spare(void) {
         if (strcmp(name, table_name) != 0) continue;
         long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDWR | O_CLOEXEC, 0);
         if (file < 0 || file == LAST) return;
-        copy_if_free(file, LAST);
+        cordon_copy_if_free(file, LAST);
         kernel(SYS_close, file, 0, 0, 0);
         return;
     }
@@ -109,11 +66,11 @@ void cordon_reopen_mailbox(const struct cordon_table *table) {
     struct stat its_table = {0};
     append_number(last, FIRST);
     if (kernel(SYS_fcntl, MAILBOX, F_GETFD, 0, 0) >= 0) return;
-    if (kernel(SYS_newfstatat, AT_FDCWD, (long)path, (long)&its_table, 0) || !is_kept_file(FIRST, &its_table)) return;
+    if (kernel(SYS_newfstatat, AT_FDCWD, (long)path, (long)&its_table, 0) || !cordon_is_kept_file(FIRST, &its_table)) return;
     append_number(last, MAILBOX);
     long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDWR | O_CLOEXEC, 0);
     if (file < 0 || file == MAILBOX) return;
-    copy_if_free(file, MAILBOX);
+    cordon_copy_if_free(file, MAILBOX);
     kernel(SYS_close, file, 0, 0, 0);
 }
 
@@ -191,8 +148,8 @@ static bool finds_runtime(const char *name) {
 }
 
 static void let_pair_through(bool is_inherited) {
-    set_inherited(FIRST, is_inherited);
-    set_inherited(MAILBOX, is_inherited);
+    cordon_set_inherited(FIRST, is_inherited);
+    cordon_set_inherited(MAILBOX, is_inherited);
 }
 
 #define EXECUTE(is_heir, call)                                   \

@@ -11,6 +11,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "../base/kept.h"
 #include "../base/next.h"
 #include "cordon_undo.h"
 #include "live.h"
@@ -23,9 +24,6 @@ static const char shared_format[] = CORDON_SHARED_FORMAT;
 
 static const uint64_t RELINK_PAUSE_NS_MAX = 30ULL * SECOND_NS;
 
-const struct cordon_table *cordon_table;
-struct cordon_mailbox *cordon_mailbox;
-
 /* The sidecar may overwrite a half that is being read, so `cordon_arm` is given this copy. */
 static struct cordon_fault *names;
 static _Atomic uint64_t armed_generation;
@@ -33,10 +31,7 @@ static _Atomic uint64_t armed_generation;
 static _Atomic long arming_thread;
 /* A guest is a program that a running server has started through a shell. It may be a worker, or any job that outlives
  * the server. So it obeys the table, but does not stand for the server, and replaces a lost sidecar only if it serves. */
-static bool is_guest, has_private_mailbox;
-bool cordon_live_serves;
-
-bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !has_private_mailbox; }
+static bool is_guest;
 
 /* The table names a command to run, and the mailbox gets the program's input. So a set-id program takes neither from
  * the user who started it. */
@@ -94,7 +89,7 @@ static void take_new_files(const int files[2]) {
     if (mailbox && page && has_own_format(table) && table->generation >> 32) {
         for (int at = 0; at < 2; at++) cordon_keep_instead(CORDON_TABLE_DESCRIPTOR + at, files[at]);
         cordon_keep_instead(CORDON_SPARE_DESCRIPTOR, files[0]);
-        is_guest = has_private_mailbox = false;
+        is_guest = cordon_has_private_mailbox = false;
         move(mailbox, cordon_mailbox, sizeof *mailbox);
         move(table, cordon_table, sizeof *table);
         return move(page, cordon_generation_page, sizeof cordon_generation_page);
@@ -108,7 +103,7 @@ static void relink(void) {
     /* A child may inherit its parent's id here, from a thread that it lacks. */
     static _Atomic long relinking_process;
     static uint64_t retry_at_ns, pause_ns;
-    if (is_guest && !cordon_live_serves) return;
+    if (is_guest && !cordon_has_served) return;
     if (!has_lost_sidecar(cordon_table->generation) || cordon_table->standby & FUTEX_TID_MASK) return;
     long process = kernel(SYS_getpid, 0, 0, 0, 0);
     if (atomic_exchange(&relinking_process, process) == process) return;
@@ -132,7 +127,7 @@ static struct cordon_mailbox *map_mailbox(const struct cordon_table *table) {
     struct cordon_mailbox *mailbox = map_sealed(DESCRIPTOR, sizeof *mailbox, PROT_READ | PROT_WRITE);
     is_guest = !mailbox || kernel(SYS_flock, DESCRIPTOR, LOCK_EX | LOCK_NB, 0, 0) == -EWOULDBLOCK;
     if (mailbox) return cordon_keep(DESCRIPTOR), mailbox;
-    has_private_mailbox = true;
+    cordon_has_private_mailbox = true;
     mailbox = mmap(NULL, sizeof *mailbox, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     return mailbox == MAP_FAILED ? NULL : mailbox;
 }

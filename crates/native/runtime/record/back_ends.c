@@ -2,7 +2,6 @@
  *
  * Each failure is taken from two accounts. Any traffic refills the first, which soon stops a loop in a quiet server. The
  * second is refilled only when the program gives up a client's request, so it stops the loop however busy the server is. */
-#include "../contain/undo.h"
 #include "descriptors.h"
 
 enum { SPARE_FAILURES = 16, FAILURES_PER_CALL = 4, JOBS_PER_FAILURE = 16, FAILURES_MAX = 1024 };

@@ -85,6 +85,8 @@ struct serving {
     struct sockaddr_storage sender; /* Only for a datagram. */
 };
 extern __thread struct serving cordon_serving;
+/* It tells threads apart, and is only compared. */
+#define THIS_THREAD ((const void *)&cordon_serving)
 /* Whether any descriptor has been registered with EPOLLET. */
 extern bool cordon_any_has_edges;
 
@@ -122,20 +124,30 @@ bool cordon_is_stream(int number);
 uint32_t cordon_inode_of(int number, mode_t type);
 /* Notes that a standard descriptor has been closed, or has been pointed at a file on purpose. */
 void cordon_note_standard(int number, bool is_meant);
+bool cordon_is_given_up(int standard_number);
 void cordon_note_file_lock(int number);
+bool cordon_may_be_locked(uint32_t inode);
 uint32_t cordon_new_connection_number(void);
-/* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. The input that was
- * recorded at `input_ns` or later is forgotten, or for a datagram socket only that one datagram. */
-void cordon_drop(int number, uint64_t input_ns);
-/* Reports a rewind, with this descriptor's peer as the attacker. */
-void cordon_accuse(const struct cordon_fault *fault, int number);
-/* Whether this is a connection that was cut lately, under any of its numbers. */
-bool cordon_was_cut(int number);
 /* Whether the descriptor is still the connection that was cut. */
 bool cordon_is_dropped(int number);
-/* Whether this thread's last input has been stopped already. */
-bool cordon_is_serving_dropped(void);
-/* Whether this thread's last datagram came from this address. */
-bool cordon_is_sender(const void *address, socklen_t bytes);
+
+/* ---- back_ends.c */
+
+/* The thread's next work comes from this descriptor, or from none if it is -1. */
+void cordon_note_request(int descriptor);
+/* Comes before a write to any descriptor. */
+void cordon_note_message(int descriptor);
+/* The program connects or writes to a back end. */
+void cordon_note_question(struct descriptor *back_end);
+/* The program answers or closes a client. */
+void cordon_note_request_over(struct descriptor *client);
+/* The thread answers its last input. If it has no clients, that may have been a job from a back end. */
+void cordon_note_job_done(void);
+/* Counts a failed read from a back end, and returns false if the program may be asking it again and again. */
+bool cordon_may_fail_back_end(void);
+/* Whether not even a search may fail one. */
+bool cordon_is_out_of_failures(void);
+/* Follows each such failure. */
+void cordon_note_lost_answer(const struct descriptor *back_end);
 
 #endif

@@ -8,8 +8,8 @@
 #include <unistd.h>
 
 #include "../base/next.h"
-#include "../live/waits.h"
 #include "recorder.h"
+#include "waits.h"
 
 /* OpenSSL's headers need not be installed. */
 int SSL_get_fd(const void *session);

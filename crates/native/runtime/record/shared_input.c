@@ -10,7 +10,6 @@
 #include <string.h>
 #include <sys/mman.h>
 
-#include "../contain/undo.h"
 #include "recorder.h"
 
 /* A login comes early, so later input is left out. */

@@ -7,14 +7,13 @@
 #include <unistd.h>
 
 #include "../base/next.h"
-#include "../contain/undo.h"
 #include "cordon_runtime.h"
 #include "recorder.h"
 
 static uint16_t listeners;
 static uint16_t datagram_sockets;
 static bool has_accepted;
-bool cordon_any_has_edges;
+bool cordon_any_has_edges, cordon_has_served;
 
 static bool is_network(int family) { return family == AF_INET || family == AF_INET6; }
 
@@ -43,7 +42,7 @@ static struct descriptor *change_role(int descriptor, enum role role) {
 WRAPPER int bind(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
     int result = NEXT(bind)(descriptor, address, bytes);
     if (result || !is_network(address.__sockaddr__->sa_family) || cordon_socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
-    if (address.__sockaddr_in__->sin_port) cordon_live_serves = true;
+    if (address.__sockaddr_in__->sin_port) cordon_has_served = true;
     struct descriptor *entry = change_role(descriptor, ROLE_DATAGRAM);
     if (entry) entry->listener = __atomic_fetch_add(&datagram_sockets, 1, __ATOMIC_RELAXED) % CORDON_UNBOUND;
     return result;
@@ -59,7 +58,7 @@ WRAPPER int listen(int descriptor, int backlog) {
 }
 
 static int accepted(int listener, int client) {
-    cordon_live_serves = has_accepted = true;
+    cordon_has_served = has_accepted = true;
     struct descriptor *entry = cordon_descriptor_reset(client, ROLE_CLIENT);
     if (!entry) return client;
     const struct descriptor *source = cordon_descriptor(listener);
@@ -161,14 +160,14 @@ WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_e
     if (!entry) return NEXT(epoll_ctl)(watcher, operation, descriptor, event);
     const struct descriptor before = *entry;
     struct changer *changer = cordon_changer_in(entry, watcher) ?: &entry->changers[before.changers[0].set == set_of(before.watcher)];
-    __atomic_store_n(&changer->thread, &cordon_undo, __ATOMIC_SEQ_CST);
+    __atomic_store_n(&changer->thread, THIS_THREAD, __ATOMIC_SEQ_CST);
     changer->set = set_of(watcher);
     entry->watched = operation != EPOLL_CTL_DEL;
     entry->watcher = watcher;
     if (operation != EPOLL_CTL_DEL) entry->watch = *event;
     if (entry->watch.events & EPOLLET) entry->has_edges = cordon_any_has_edges = true;
     const int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
-    if (!result || __atomic_load_n(&changer->thread, __ATOMIC_SEQ_CST) != &cordon_undo) return result;
+    if (!result || __atomic_load_n(&changer->thread, __ATOMIC_SEQ_CST) != THIS_THREAD) return result;
     *changer = before.changers[changer - entry->changers];
     if (entry->watcher != watcher) return result;
     entry->watched = before.watched;

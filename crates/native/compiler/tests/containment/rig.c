@@ -1,4 +1,4 @@
-/* Stands in for live/, so that a test needs no agent. Every fault is stopped, and the way in which it was
+/* Stands in for judge/, so that a test needs no agent. Every fault is stopped, and the way in which it was
  * contained is printed. */
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -48,7 +48,7 @@ pub fn compile(language: Language, arguments: &[&str]) {
 
 pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
     let program = format!("{}/containment-{name}", env!("CARGO_TARGET_TMPDIR"));
-    let rig = "-Wl,--defsym=cordon_judge=rig_judge,--defsym=cordon_live_contained=rig_contained";
+    let rig = "-Wl,--defsym=cordon_judge=rig_judge,--defsym=cordon_note_containment=rig_contained";
     compile(language, &[arguments, &["rig.c", rig, "-o", &program]].concat());
     program.into()
 }

@@ -1,4 +1,4 @@
-/* A program with runtime/live and nothing else of the runtime. It answers each line on its input. */
+/* A program with only those parts of the runtime that use the table and the mailbox. It answers each line on its input. */
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -19,7 +19,7 @@
 
 extern struct cordon_mailbox *cordon_mailbox;
 _Alignas(4096) volatile uint64_t cordon_generation_page[512];
-bool cordon_has_own_filter;
+bool cordon_has_own_filter, cordon_has_served;
 
 static size_t armed;
 static bool armed_everything, recording, torn;
@@ -66,8 +66,10 @@ static const char *judge(const char *line) {
                &fault.extent, &fault.far) != 6) {
         abort();
     }
-    if (cordon_judge(&fault) != CORDON_STOP) return "proceed";
-    cordon_live_contained(&fault, CORDON_REWOUND);
+    const enum cordon_decision decision = cordon_judge(&fault);
+    if (decision == CORDON_PROCEED) return "proceed";
+    cordon_note_stop(&fault, decision);
+    cordon_note_containment(&fault, CORDON_REWOUND);
     return "stop";
 }
 

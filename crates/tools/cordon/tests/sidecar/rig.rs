@@ -26,9 +26,9 @@ fn puppet() -> &'static Path {
         let mut compile = Command::new("cc");
         compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections,--wrap=cordon_count", "-I"]);
         compile.arg(runtime.join("include")).arg(root.join("tests/sidecar/puppet.c"));
-        let sources =
-            ["inheritance.c", "judge.c", "mailbox.c", "relink.c", "table.c", "../base/next.c"];
-        compile.args(sources.map(|it| runtime.join("live").join(it)));
+        let sources = "live/inheritance.c live/relink.c live/table.c contain/stops.c judge/judge.c \
+                       judge/mailbox.c base/kept.c base/next.c";
+        compile.args(sources.split(' ').map(|it| runtime.join(it)));
         assert!(compile.arg("-o").arg(&built).status().unwrap().success());
         let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("puppet");
         built.persist(&program).unwrap();

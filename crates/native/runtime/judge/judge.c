@@ -1,12 +1,17 @@
 /* Decides whether a faulting access goes ahead, by the rules in docs/servers.md. */
 #include <stdatomic.h>
 
-#include "live.h"
+#include "judge.h"
 
 #pragma weak cordon_replay_fault
 #pragma weak cordon_replay_tolerates
 
+const struct cordon_table *cordon_table;
+struct cordon_mailbox *cordon_mailbox;
+bool cordon_has_private_mailbox;
 __thread bool cordon_may_recover;
+
+bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !cordon_has_private_mailbox; }
 
 enum finding { EXCUSED, CERTIFIED, OBSERVED, SHORT_READ, UNDECIDED };
 
@@ -55,34 +60,11 @@ bool cordon_tolerates(const struct cordon_fault *fault) {
     return false;
 }
 
-/* A stopped request may run on or run again, and trip more faults. It counts as one attack, under its first. */
-static __thread struct cordon_fault first_stopped;
-static __thread bool is_counted, is_contained;
-/* A stop is counted once it is contained. Only then is it known whether the request was blocked or runs on, and a search
- * may have found out who sent it. */
-static __thread bool is_count_due, has_client;
-static __thread enum cordon_outcome due_outcome;
-static __thread struct sockaddr_storage client;
-
-static void count_stop(void) {
-    if (is_count_due) cordon_count(&first_stopped, due_outcome, has_client ? &client : NULL);
-    is_count_due = false;
-}
-
 static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {
-    bool stops = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
-    if (stops) is_counted = cordon_continues_attack(fault);
-    if (stops && !is_counted) {
-        count_stop();
-        first_stopped = *fault;
-        is_contained = false;
-        is_count_due = true;
-        due_outcome = outcome;
-        client = (struct sockaddr_storage){0};
-        has_client = cordon_current_client(&client);
-    }
-    if (!stops) cordon_count(fault, outcome, NULL);
-    return stops ? CORDON_STOP : CORDON_PROCEED;
+    if (outcome == CORDON_BLOCKED) return CORDON_STOP;
+    if (outcome == CORDON_STOPPED_BY_DETECTOR) return CORDON_STOP_UNSIGNED;
+    cordon_count(fault, outcome, NULL);
+    return CORDON_PROCEED;
 }
 
 enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
@@ -111,14 +93,4 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
         if (!cordon_hold(fault, generation)) return conclude(fault, CORDON_UNDECIDED);
     }
     return CORDON_PROCEED;
-}
-
-void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how) {
-    if (is_count_due && !has_client) has_client = cordon_current_client(&client);
-    if (!cordon_mailbox || (is_counted && is_contained && how != CORDON_WORKER_ENDED)) return;
-    is_contained = true;
-    /* The agent calls a stop blocked unless it has already heard that the request runs on. */
-    if (how != CORDON_RAN_ON) count_stop();
-    cordon_count(is_counted ? &first_stopped : fault, (enum cordon_outcome)how, NULL);
-    count_stop();
 }

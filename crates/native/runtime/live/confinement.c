@@ -11,7 +11,7 @@
 #include <sys/prctl.h>
 
 #include "../base/next.h"
-#include "checks.h"
+#include "../checks/checks.h"
 #include "cordon_undo.h"
 
 bool cordon_has_own_filter;

@@ -8,7 +8,7 @@
 #include <string.h>
 #include <time.h>
 
-#include "live.h"
+#include "judge.h"
 
 /* The fleet promises to confirm a signature within a second. */
 static const uint64_t HOLD_NS = SECOND_NS;
@@ -94,7 +94,7 @@ static struct cordon_stop *note_stop(uint32_t stamp, uint32_t count, const struc
 /* The sidecar reads the counts each second. It is woken for the first of each kind, and for each stopped attack
  * short of a flood, which thus gets a record with its own time and client. */
 void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome, const struct sockaddr_storage *client) {
-    struct cordon_tally *tally = tally_of(fault);
+    struct cordon_tally *tally = cordon_mailbox ? tally_of(fault) : NULL;
     if (!tally) return;
     bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
     /* The outcomes between those two only say how a stop was contained. */

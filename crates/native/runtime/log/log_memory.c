@@ -3,7 +3,7 @@
 #include <stdatomic.h>
 #include <sys/mman.h>
 
-#include "undo.h"
+#include "log.h"
 
 enum { BATCH_LOGS = 32, LOG_ALIGNMENT = 4096 };
 

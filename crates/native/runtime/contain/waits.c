@@ -7,11 +7,10 @@
 #include <sys/select.h>
 
 #include "../base/next.h"
-#include "../contain/undo.h"
-#include "../record/descriptors.h"
-#include "waits.h"
+#include "../record/waits.h"
+#include "undo.h"
 
-#define WAIT(call) (cordon_undo.has_waited = true, cordon_serving.runs_on = false, THEN_POLL(call))
+#define WAIT(call) (cordon_note_any_wait(), THEN_POLL(call))
 
 WRAPPER int poll(struct pollfd *watched, nfds_t count, int timeout) {
     return WAIT(NEXT(poll)(watched, count, timeout));
