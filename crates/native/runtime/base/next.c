@@ -14,7 +14,8 @@ extern struct next first_next[] __asm__("__start_cordon_next"), end_of_next[] __
 void cordon_wrappers_start(void) {
     for (struct next *next = first_next; next < end_of_next; next++)
         if (strncmp(next->name, "SSL_", 4) != 0) next->found = dlsym(RTLD_NEXT, next->name);
-    (void)dlerror();
+    /* A search that succeeds clears the error of one that failed. `dlerror` would allocate, and the heap is not ready. */
+    (void)dlsym(RTLD_NEXT, "dlsym"); /* NOLINT: only that effect is wanted. */
 }
 
 void *cordon_find_next(struct next *next) {
