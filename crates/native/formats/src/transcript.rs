@@ -12,6 +12,8 @@ pub const TRANSCRIPT_BYTES_MAX: usize = 32 << 20;
 /// The most events in a transcript.
 pub const TRANSCRIPT_EVENTS_MAX: usize = 1 << 18;
 
+const NOTE_MARK: &[u8] = b"cordon note 1";
+
 const OPEN: u8 = 1;
 const DATA: u8 = 2;
 const CLOSE: u8 = 3;
@@ -43,7 +45,8 @@ pub struct Clock {
 /// configurations differ between hosts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A client connects. With `tls`, the connection's data is what the TLS library decrypted.
+    /// A client connects. With `tls`, the connection's data is what the TLS library decrypted. If the connection is open
+    /// already, that says where a client or a back end began TLS, as after `STARTTLS`.
     Open { connection: u32, listener: u16, tls: bool },
     /// The server's next outgoing connection succeeds, and has this number. Any other is refused.
     Dial { connection: u32, tls: bool },
@@ -64,16 +67,34 @@ impl Event {
     pub const UNBOUND: u16 = u16::MAX;
     /// The kind of the note which says that a client is not on the server's own host.
     pub const ORIGIN_NOTE: u8 = b'o';
+    /// The kind of the note which has the host that a client asked TLS for.
+    pub const NAME_NOTE: u8 = b'n';
+    /// The kind of the note which has the protocol that ALPN agreed on.
+    pub const PROTOCOL_NOTE: u8 = b'p';
+    /// The kind of the note which says that the version of TLS was below 1.3.
+    pub const VERSION_NOTE: u8 = b'v';
+    /// The kind of the note which says that a close was a reset.
+    pub const RESET_NOTE: u8 = b'r';
+    /// The kind of the note which says that TLS gave no notice of a close.
+    pub const CUT_SHORT_NOTE: u8 = b'e';
     /// The kind of the note which has a peer's certificate.
     pub const CERTIFICATE_NOTE: u8 = b'c';
     /// The kind of note that says that a client's certificate did not verify.
     pub const UNVERIFIED_NOTE: u8 = b'u';
 
-    /// A *note* follows a connection's opening, and tells the build's replay library something that the bytes do not,
+    /// A *note* follows a connection's opening, and tells a replay something that the bytes do not,
     /// such as the protocol that TLS agreed on. `cordon_notes.h` lists the kinds.
     pub fn note_kind(&self) -> Option<u8> {
         let Self::Random { bytes } = self else { return None };
-        bytes.strip_prefix(b"cordon note 1")?.first().copied()
+        bytes.strip_prefix(NOTE_MARK)?.first().copied()
+    }
+
+    /// The contents of a whole note of this kind.
+    pub fn note(&self, kind: u8) -> Option<Bytes> {
+        let Self::Random { bytes } = self else { return None };
+        let mut rest = bytes.strip_prefix(NOTE_MARK)?.strip_prefix(&[kind])?;
+        let length = rest.try_get_u16_le().ok()?;
+        Some(bytes.slice_ref(rest.get(..length.into())?))
     }
 }
 

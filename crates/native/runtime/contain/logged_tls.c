@@ -3,7 +3,7 @@
 #include <limits.h>
 
 #include "../base/next.h"
-#include "../record/descriptors.h"
+#include "../record/recorder.h"
 #include "logged_io.h"
 
 typedef int reader(void *session, void *buffer, int capacity);
@@ -27,7 +27,10 @@ void cordon_undo_tls(void *callee, int (*SSL_get_fd)(const void *), int (*SSL_ge
 #define MEANT(usual) ((__typeof__(usual))__atomic_exchange_n(&meant, NULL, __ATOMIC_RELAXED) ?: (usual))
 
 /* A program that links OpenSSL statically, and never asks for a session's descriptor, may lack the function. */
-static int descriptor_of(const void *session) { return get_descriptor ? get_descriptor(session) : -1; }
+static int descriptor_of(const void *session) {
+    const int descriptor = get_descriptor ? get_descriptor(session) : -1;
+    return descriptor < 0 ? cordon_descriptor_of_session(session) : descriptor;
+}
 
 /* The `_ex` functions give their count through a pointer. */
 struct call {

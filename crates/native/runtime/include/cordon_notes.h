@@ -1,7 +1,7 @@
 /* A *note* tells a replay something about a connection that its bytes do not.
  *
- * Notes follow an opening, a datagram or a close, as CORDON_RANDOM events. Any version's supervisor hands such events to
- * the build's own replay library unread, so all hosts replay them alike. No client can write one. */
+ * Notes follow an opening, a datagram or a close, as CORDON_RANDOM events. The build's replay library reads those of an
+ * origin and a reset, and the supervisor those of TLS. No client can write one. */
 #ifndef CORDON_NOTES_H
 #define CORDON_NOTES_H
 
@@ -15,6 +15,8 @@ enum cordon_note_kind {
     CORDON_NOTE_PROTOCOL = 'p',    /* What ALPN agreed on. */
     CORDON_NOTE_CERTIFICATE = 'c', /* The client's or the back end's, in DER form. */
     CORDON_NOTE_UNVERIFIED = 'u',  /* The server admitted a client whose certificate did not verify. It has one zero byte. */
+    CORDON_NOTE_VERSION = 'v',     /* TLS had a version below 1.3. It has one zero byte. */
+    CORDON_NOTE_CUT_SHORT = 'e',   /* It follows a close of which TLS gave no notice, and has one zero byte. */
     CORDON_NOTE_RESET = 'r',       /* It follows a close that was a reset, and has one zero byte. */
 };
 

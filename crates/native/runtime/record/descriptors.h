@@ -32,9 +32,19 @@ struct changer {
     const void *thread;
 };
 
+/* The message with which a peer has begun TLS. */
+struct hello {
+    uint64_t time_ns; /* That of its first record, or zero if there has been none. */
+    uint64_t random;  /* Its first random bytes. */
+    bool is_certain;  /* A TLS library has read it. */
+    /* What may be the start of another. */
+    uint8_t taken, start[19];
+    uint64_t candidate_ns;
+};
+
 struct descriptor {
     uint8_t role; /* An `enum role`. */
-    bool tls;
+    bool tls;     /* Its handshake is over, so only its plain text is recorded. */
     bool duplicated;
     bool is_pipe; /* Or an eventfd or a local socket, by which threads may hand each other work. */
     uint8_t type; /* A socket's, once it has been asked for. */
@@ -54,6 +64,9 @@ struct descriptor {
     /* The recorder's account of this connection's older input. */
     bool forgotten;
     uint32_t kept_weight;
+    /* See tls.c. */
+    struct hello hello;
+    const void *session;
     /* See back_ends.c. The first two are a back end's, and the others a client's. */
     struct asker asker;
     bool owes_answer;

@@ -8,18 +8,11 @@
 #include <unistd.h>
 
 #include "../base/next.h"
+#include "cordon_notes.h"
 #include "recorder.h"
 #include "waits.h"
 
-/* OpenSSL's headers need not be installed. */
-int SSL_get_fd(const void *session);
-int SSL_read(void *session, void *buffer, int capacity);
-int SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *length);
-int SSL_peek(void *session, void *buffer, int capacity);
-int SSL_peek_ex(void *session, void *buffer, size_t capacity, size_t *length);
 _Noreturn void __chk_fail(void);
-
-static __thread bool inside_tls;
 
 /* As after a real reset, only the first read fails, and later ones find the end of the stream. */
 static ssize_t refuse(int descriptor) {
@@ -30,13 +23,13 @@ static ssize_t refuse(int descriptor) {
     return -1;
 }
 
-/* Random bytes matter to a replay only if a request asked for them. OpenSSL's make keys. */
+/* Random bytes matter to a replay only if a request asked for them. A TLS library's make keys. */
 static void note_random(const struct iovec *parts, ssize_t length) {
-    if (cordon_contain_enabled && length > 0 && !inside_tls && (cordon_serving.connection || cordon_record_has_newcomer()))
+    if (cordon_contain_enabled && length > 0 && !cordon_tls_call.is_under_way && (cordon_serving.connection || cordon_record_has_newcomer()))
         cordon_record(CORDON_RANDOM, -1, parts, length);
 }
 
-static void serve(int descriptor, const struct descriptor *entry) {
+void cordon_serve(int descriptor, const struct descriptor *entry) {
     cordon_serving.descriptor = descriptor;
     cordon_serving.connection = entry->connection;
     cordon_serving.has_peeked = false;
@@ -45,20 +38,31 @@ static void serve(int descriptor, const struct descriptor *entry) {
 
 static void note_peek(int descriptor, const struct descriptor *entry, const struct iovec *parts, ssize_t length) {
     if (!is_connection(entry) || entry->tls || length <= 0) return;
-    serve(descriptor, entry);
+    cordon_serve(descriptor, entry);
     cordon_serving.has_peeked = true;
     cordon_record(RECORD_PEEKED, descriptor, parts, length);
 }
 
+void cordon_note_end(int descriptor, uint8_t note) {
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (!is_connection(entry) || entry->finished) return;
+    cordon_serve(descriptor, entry);
+    entry->finished = true;
+    cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
+    if (note) cordon_record_flag(descriptor, note);
+}
+
 static void note_stream(int descriptor, struct descriptor *entry, const struct iovec *parts, ssize_t length) {
+    if (cordon_tls_call.is_under_way && cordon_tls_call.descriptor < 0) cordon_tls_call.descriptor = descriptor;
     if (length > 0) {
-        serve(descriptor, entry);
-        if (!entry->tls) cordon_record(CORDON_DATA, descriptor, parts, length);
-    } else if (!entry->finished && (length == 0 || errno == ECONNRESET) && !(inside_tls && entry->tls)) {
-        serve(descriptor, entry);
-        entry->finished = true;
-        cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
-        if (length < 0) cordon_record_reset(descriptor);
+        cordon_serve(descriptor, entry);
+        if (entry->tls) return;
+        cordon_record(CORDON_DATA, descriptor, parts, length);
+        cordon_watch_for_hello(descriptor, entry, parts, length);
+    } else if (entry->tls && cordon_tls_call.is_under_way) {
+        cordon_tls_call.end_note = length < 0 ? CORDON_NOTE_RESET : CORDON_NOTE_CUT_SHORT;
+    } else {
+        cordon_note_end(descriptor, length < 0 ? CORDON_NOTE_RESET : 0);
     }
 }
 
@@ -72,7 +76,7 @@ static ssize_t note_result(int descriptor, const struct msghdr *message, int fla
     for (size_t i = 0; i < message->msg_iovlen; i++) capacity += message->msg_iov[i].iov_len;
     ssize_t length = result > 0 && (size_t)result > capacity ? (ssize_t)capacity : result;
     if (entry->role == ROLE_DATAGRAM && length >= 0) {
-        serve(descriptor, entry);
+        cordon_serve(descriptor, entry);
         bool named = message->msg_name && message->msg_namelen <= sizeof cordon_serving.sender;
         cordon_serving.sender_bytes = named ? message->msg_namelen : 0;
         if (named) memcpy(&cordon_serving.sender, message->msg_name, message->msg_namelen);
@@ -250,78 +254,3 @@ WRAPPER uint32_t arc4random_uniform(uint32_t bound) {
     return number % bound;
 }
 #endif
-
-/* A connection is recorded as it arrives until OpenSSL first decrypts some of it, so a fault in a handshake
- * has its input. From then on it is a new connection, of plaintext. */
-static void note_plaintext(void *session, void *buffer, size_t length, uint8_t kind) {
-    int descriptor = NEXT(SSL_get_fd)(session);
-    struct descriptor *entry = cordon_descriptor(descriptor);
-    if (!is_connection(entry) || !length) return;
-    if (!entry->tls) {
-        cordon_record(RECORD_SUPERSEDED, descriptor, NULL, 0);
-        entry->tls = true;
-        entry->connection = cordon_new_connection_number();
-        entry->forgotten = false;
-        entry->kept_weight = 0;
-        cordon_record_handshake(descriptor, session);
-    }
-    serve(descriptor, entry);
-    cordon_serving.has_peeked = kind == RECORD_PEEKED;
-    cordon_record(kind, descriptor, &(struct iovec){buffer, length}, length);
-}
-
-/* OpenSSL may hold more plaintext of a dropped connection. Reading it all leaves the library in the state
- * that it has after a reset, so that the program's `SSL_get_error` says so. */
-static bool is_dropped(void *session) {
-    const struct descriptor *entry = cordon_descriptor(NEXT(SSL_get_fd)(session));
-    return entry && entry->dropped;
-}
-
-WRAPPER int SSL_read(void *session, void *buffer, int capacity) {
-    if (!cordon_contain_enabled) return NEXT(SSL_read)(session, buffer, capacity);
-    int result;
-    inside_tls = true;
-    do result = NEXT(SSL_read)(session, buffer, capacity);
-    while (result > 0 && is_dropped(session));
-    inside_tls = false;
-    if (result > 0) note_plaintext(session, buffer, result, CORDON_DATA);
-    return result;
-}
-
-WRAPPER int SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *length) {
-    if (!cordon_contain_enabled) return NEXT(SSL_read_ex)(session, buffer, capacity, length);
-    int result;
-    inside_tls = true;
-    do result = NEXT(SSL_read_ex)(session, buffer, capacity, length);
-    while (result > 0 && *length && is_dropped(session));
-    inside_tls = false;
-    if (result > 0) note_plaintext(session, buffer, *length, CORDON_DATA);
-    return result;
-}
-
-WRAPPER int SSL_peek(void *session, void *buffer, int capacity) {
-    if (!cordon_contain_enabled) return NEXT(SSL_peek)(session, buffer, capacity);
-    if (is_dropped(session)) return SSL_read(session, buffer, capacity);
-    inside_tls = true;
-    int result = NEXT(SSL_peek)(session, buffer, capacity);
-    inside_tls = false;
-    if (result > 0) note_plaintext(session, buffer, result, RECORD_PEEKED);
-    return result;
-}
-
-WRAPPER int SSL_peek_ex(void *session, void *buffer, size_t capacity, size_t *length) {
-    if (!cordon_contain_enabled) return NEXT(SSL_peek_ex)(session, buffer, capacity, length);
-    if (is_dropped(session)) return SSL_read_ex(session, buffer, capacity, length);
-    inside_tls = true;
-    int result = NEXT(SSL_peek_ex)(session, buffer, capacity, length);
-    inside_tls = false;
-    if (result > 0) note_plaintext(session, buffer, *length, RECORD_PEEKED);
-    return result;
-}
-
-void cordon_filter_reads(void) { inside_tls = true; }
-
-void cordon_filter_has_read(void *session, void *buffer, size_t length) {
-    inside_tls = false;
-    if (session && cordon_contain_enabled) note_plaintext(session, buffer, length, CORDON_DATA);
-}

@@ -3,26 +3,22 @@
 #include <netinet/in.h>
 #include <string.h>
 
-#include "../base/next.h"
 #include "cordon_notes.h"
 #include "recorder.h"
+#include "tls_libraries.h"
 
-/* OpenSSL's headers need not be installed. */
-const char *SSL_get_servername(const void *session, int type);
-void SSL_get0_alpn_selected(const void *session, const void **name, unsigned *length);
-long SSL_get_verify_result(const void *session);
-void *SSL_get_session(const void *session);
-void *SSL_SESSION_get0_peer(void *agreement);
-int i2d_X509(const void *certificate, unsigned char **out);
+/* Containment finds a request's input by its time, so that must stay as it is. */
+static void record_aside(uint8_t kind, int descriptor, const struct iovec *parts, size_t length) {
+    const uint64_t input_ns = cordon_serving.recorded_ns;
+    cordon_record(kind, descriptor, parts, length);
+    cordon_serving.recorded_ns = input_ns;
+}
 
 static void record_note(int descriptor, enum cordon_note_kind kind, const void *bytes, size_t length) {
     if (!length || length > CORDON_NOTE_BYTES_MAX) return;
     struct cordon_note note = {CORDON_NOTE_MARK, kind, length};
     const struct iovec parts[] = {{&note, sizeof note}, {(void *)bytes, length}};
-    /* Containment finds a request's input by its time. */
-    const uint64_t input_ns = cordon_serving.recorded_ns;
-    cordon_record(descriptor < 0 ? CORDON_RANDOM : RECORD_NOTE, descriptor, parts, sizeof note + length);
-    cordon_serving.recorded_ns = input_ns;
+    record_aside(descriptor < 0 ? CORDON_RANDOM : RECORD_NOTE, descriptor, parts, sizeof note + length);
 }
 
 static enum cordon_origin origin_of_ipv4(uint32_t address) {
@@ -51,30 +47,35 @@ void cordon_record_sender(void) {
     if (origin != CORDON_FROM_LOCALHOST) record_note(-1, CORDON_NOTE_ORIGIN, &origin, sizeof origin);
 }
 
-void cordon_record_reset(int descriptor) { record_note(descriptor, CORDON_NOTE_RESET, &(uint8_t){0}, 1); }
+void cordon_record_flag(int descriptor, uint8_t kind) { record_note(descriptor, kind, &(uint8_t){0}, 1); }
 
-/* It is apart, so that only a server with such clients needs the stack. */
-static __attribute__((noinline)) void record_certificate(int descriptor, const void *certificate) {
-    unsigned char bytes[CORDON_NOTE_BYTES_MAX];
-    const int length = NEXT(i2d_X509)(certificate, NULL);
-    if (length > 0 && length <= CORDON_NOTE_BYTES_MAX && NEXT(i2d_X509)(certificate, &(unsigned char *){bytes}) == length)
-        record_note(descriptor, CORDON_NOTE_CERTIFICATE, bytes, length);
-}
-
-static void record_hello(int descriptor, const void *session) {
-    cordon_record_origin(descriptor);
-    const char *name = NEXT(SSL_get_servername)(session, 0);
-    if (name) record_note(descriptor, CORDON_NOTE_SERVER_NAME, name, strlen(name));
-    const void *protocol = NULL;
-    unsigned length = 0;
-    NEXT(SSL_get0_alpn_selected)(session, &protocol, &length);
-    record_note(descriptor, CORDON_NOTE_PROTOCOL, protocol, length);
-    if (NEXT(SSL_get_verify_result)(session)) record_note(descriptor, CORDON_NOTE_UNVERIFIED, &(uint8_t){0}, 1);
-}
-
-void cordon_record_handshake(int descriptor, const void *session) {
-    if (has_role(descriptor, ROLE_CLIENT)) record_hello(descriptor, session);
-    void *agreement = NEXT(SSL_get_session)(session);
-    const void *certificate = agreement ? NEXT(SSL_SESSION_get0_peer)(agreement) : NULL;
-    if (certificate) record_certificate(descriptor, certificate);
+/* It is apart, so that only a server with TLS needs the stack. */
+__attribute__((noinline)) void cordon_record_terms(int descriptor, const struct tls_library *library, void *session) {
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    struct tls_terms terms;
+    library->describe(session, &terms);
+    const bool is_client = entry->role == ROLE_CLIENT;
+    uint8_t zero = 0;
+    const struct {
+        uint8_t kind;
+        struct iovec contents;
+    } notes[] = {
+        {CORDON_NOTE_SERVER_NAME, {terms.name.iov_base, is_client ? terms.name.iov_len : 0}},
+        {CORDON_NOTE_PROTOCOL, terms.protocol},
+        {CORDON_NOTE_VERSION, {&zero, terms.is_older_version}},
+        {CORDON_NOTE_UNVERIFIED, {&zero, is_client && terms.is_unverified}},
+        {CORDON_NOTE_CERTIFICATE, terms.certificate},
+    };
+    enum { NOTES = sizeof notes / sizeof *notes };
+    struct cordon_note headers[NOTES];
+    struct iovec parts[1 + 2 * NOTES] = {{&entry->hello.time_ns, sizeof entry->hello.time_ns}}, *part = parts + 1;
+    size_t length = parts->iov_len;
+    for (size_t at = 0; at < NOTES; at++) {
+        const size_t bytes = notes[at].contents.iov_len;
+        if (!bytes || bytes > CORDON_NOTE_BYTES_MAX) continue;
+        headers[at] = (struct cordon_note){CORDON_NOTE_MARK, notes[at].kind, bytes};
+        *part++ = (struct iovec){&headers[at], sizeof *headers}, *part++ = notes[at].contents;
+        length += sizeof *headers + bytes;
+    }
+    record_aside(RECORD_TERMS, descriptor, parts, length);
 }

@@ -138,7 +138,7 @@ static void keep(const struct record *record) {
         while (kept->used > RECORDER_KEPT_BYTES / 8 * 7) heaviest = thin_kept(heaviest - heaviest / 4 - 1);
     }
     struct descriptor *entry = whole_connection(record);
-    if (!entry) return;
+    if (!entry || (entry->tls && is_handshake(record, entry->hello.time_ns))) return;
     entry->kept_weight += READ_WEIGHT + record->length;
     memcpy(record_at(kept, kept->used), record, bytes);
     kept->used += bytes;
@@ -174,7 +174,7 @@ static void catch_up(int descriptor) {
 
 /* A process that only closes its copy of a connection takes none of the input, or its next child would inherit that. */
 static void follow_client(const struct record *header, const struct descriptor *entry) {
-    const bool is_over = header->kind == CORDON_CLOSE || header->kind == RECORD_SUPERSEDED;
+    const bool is_over = header->kind == CORDON_CLOSE || header->kind == RECORD_TERMS;
     if (cordon_is_input_shared(header)) {
         if (is_stream_input(header) || (is_over && entry->finished)) catch_up(header->descriptor);
         if (is_over) cordon_share_input(NULL);

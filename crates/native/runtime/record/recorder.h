@@ -18,8 +18,8 @@ enum {
     /* No record takes less room, which bounds the number of events in a transcript. */
     RECORD_BYTES_MIN = 80,
     RECORDS_MAX = (2 * RECORDER_HALF_BYTES + RECORDER_KEPT_BYTES) / RECORD_BYTES_MIN,
-    /* A kind of record that is no event. The connection's bytes so far were a TLS handshake. */
-    RECORD_SUPERSEDED = 255,
+    /* A TLS handshake is over. The payload is the time of its first read, or zero if that is unknown, and then notes. */
+    RECORD_TERMS = 255,
     /* Input that tripped a fault which was contained. In a replay it would hide any later fault. */
     RECORD_WITHDRAWN = 254,
     /* Input that was looked at and left queued. It counts only until reads have had all of it again. */
@@ -55,6 +55,11 @@ static inline bool is_stream_input(const struct record *record) {
     return record->kind == CORDON_DATA || record->kind == RECORD_PEEKED;
 }
 
+/* Whether it is a part of a handshake that is known to have begun at `hello_ns`. Any peek may have seen a part. */
+static inline bool is_handshake(const struct record *record, uint64_t hello_ns) {
+    return !record->tls && (record->kind == RECORD_PEEKED || (record->kind == CORDON_DATA && record->time_ns >= hello_ns));
+}
+
 static inline bool is_datagram(const struct record *record) {
     return record->kind == CORDON_DATAGRAM || record->kind == RECORD_PEEKED_DATAGRAM;
 }
@@ -67,10 +72,25 @@ static inline struct record *record_at(const struct records *records, size_t off
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
 /* These record a connection's notes. */
 void cordon_record_origin(int descriptor);
-void cordon_record_reset(int descriptor);
-void cordon_record_handshake(int descriptor, const void *session);
+void cordon_record_flag(int descriptor, uint8_t kind);
 /* Records the origin of the datagram that this thread has just recorded. */
 void cordon_record_sender(void);
+/* Says that this thread has just had input from there. */
+void cordon_serve(int descriptor, const struct descriptor *entry);
+/* Records the end of a connection's input, with a note of this kind unless that is zero. */
+void cordon_note_end(int descriptor, uint8_t note);
+
+/* This thread's call of a TLS library. */
+struct tls_call {
+    bool is_under_way;
+    int descriptor;   /* The first connection that it has read, or a negative number. */
+    uint8_t end_note; /* If it has met the end of that one's input, the kind of note for that. */
+};
+extern __thread struct tls_call cordon_tls_call;
+/* Follows each recorded read of a connection that has no TLS yet. */
+void cordon_watch_for_hello(int descriptor, struct descriptor *entry, const struct iovec *parts, size_t length);
+/* The connection of a session that has no descriptor of its own, or a negative number. */
+int cordon_descriptor_of_session(const void *session);
 /* These come before and after a read through OpenSSL's filter for a chain of BIOs. */
 void cordon_filter_reads(void);
 void cordon_filter_has_read(void *session, void *buffer, size_t length);

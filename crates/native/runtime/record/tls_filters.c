@@ -31,7 +31,7 @@ static long on_step(void *filter, int step, char *buffer, size_t capacity, int c
     return result;
 }
 
-/* Only a shared OpenSSL can be skipped in a replay. */
+/* The recorder can ask only a shared OpenSSL about a session. */
 static void watch(void *chain) {
     if (!chain || !cordon_contain_enabled || dlsym(RTLD_NEXT, "BIO_ctrl") != (void *)real_control) return;
     void *filter = NEXT(BIO_find_type)(chain, FILTER_TYPE);

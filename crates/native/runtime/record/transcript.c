@@ -2,11 +2,13 @@
 #include <string.h>
 #include <sys/mman.h>
 
+#include "cordon_notes.h"
 #include "recorder.h"
 
 /* Shorter gaps are added to the next pause. */
 enum { PAUSE_NS_MIN = 1000000, NAMES = 1 << 18 };
 
+/* The record of a handshake has more events, but the handshake's own records have none. */
 _Static_assert(3 * RECORDS_MAX <= CORDON_TRANSCRIPT_EVENTS_MAX, "a record may need a pause and an opening");
 _Static_assert(2 * RECORDS_MAX < NAMES, "the table of names never fills");
 
@@ -18,13 +20,16 @@ struct name {
     uint32_t number : 27;
     uint32_t used : 1;
     uint32_t what : 2;
-    uint32_t superseded : 1;
+    uint32_t has_begun_tls : 1;
     uint32_t introduced : 1;
     /* The peek that has seen furthest past the reads, and how far that is. */
     const struct record *peek;
     uint32_t unread;
     bool is_past_peek;
     bool is_dropped;
+    /* The end of its handshake, and the time of its first read that TLS had not decrypted. */
+    const struct record *terms;
+    uint64_t first_ns;
 };
 
 struct writer {
@@ -95,26 +100,44 @@ static void put_drop(struct writer *writer, const struct record *record) {
     put_event(writer, (struct cordon_event){.kind = CORDON_CLOSE, .connection = name->number}, NULL);
 }
 
+static uint64_t hello_ns_of(const struct name *name) { return *(const uint64_t *)(name->terms + 1); }
+
+static void put_opening(struct writer *writer, struct name *name, struct cordon_event opening) {
+    opening.connection = name->number;
+    put_event(writer, opening, NULL);
+    if (!opening.tls || !name->terms) return;
+    name->has_begun_tls = 1;
+    const char *payload = (const char *)(name->terms + 1);
+    for (size_t at = sizeof(uint64_t), bytes; at < name->terms->length; at += bytes) {
+        struct cordon_note note;
+        memcpy(&note, payload + at, sizeof note);
+        bytes = sizeof note + note.length;
+        put_event(writer, (struct cordon_event){.kind = CORDON_RANDOM, .length = bytes}, payload + at);
+    }
+}
+
+/* The opening itself may be older than the record, so the first event of any kind stands for it. */
+static void introduce(struct writer *writer, struct name *name, const struct record *record) {
+    name->introduced = 1;
+    name->number = writer->numbers++;
+    if (name->what != CONNECTION) return;
+    const bool begins_with_tls = name->terms ? !name->first_ns || name->first_ns >= hello_ns_of(name) : record->tls;
+    put_opening(writer, name, (struct cordon_event){.kind = record->dialled ? CORDON_DIAL : CORDON_OPEN, .tls = begins_with_tls, .listener = record->listener});
+}
+
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN && !writer->only) put_drop(writer, record);
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
     uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
     struct cordon_event event = {.kind = kind, .length = record->length};
     struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
-    if (name && (name->superseded || is_repeated(writer, name, record))) return;
+    const bool is_of_handshake = name && name->terms && (record == name->terms || is_handshake(record, hello_ns_of(name)));
+    if (is_of_handshake ? name->has_begun_tls || record->kind == RECORD_PEEKED : name && is_repeated(writer, name, record)) return;
     pause_until(writer, record->time_ns);
     if (name) writer->last = name;
-    if (name && !name->introduced) {
-        name->introduced = 1;
-        name->number = writer->numbers++;
-        /* The opening itself may be older than the record, so the first event of any kind stands for it. */
-        struct cordon_event opening = {.kind = record->dialled ? CORDON_DIAL : CORDON_OPEN,
-                                       .tls = record->tls,
-                                       .listener = record->listener,
-                                       .connection = name->number};
-        if (name->what == CONNECTION) put_event(writer, opening, NULL);
-    }
-    if (record->kind == CORDON_OPEN) return;
+    if (name && !name->introduced) introduce(writer, name, record);
+    if (is_of_handshake && !name->has_begun_tls) put_opening(writer, name, (struct cordon_event){.kind = CORDON_OPEN, .tls = true, .listener = record->listener});
+    if (is_of_handshake || record->kind == CORDON_OPEN || record->kind == RECORD_TERMS) return;
     if (record->kind == RECORD_NOTE) event.kind = CORDON_RANDOM;
     else event.connection = name ? name->number : 0;
     event.listener = is_datagram(record) ? record->listener : 0;
@@ -123,6 +146,7 @@ static void put_record(struct writer *writer, const struct record *record) {
 
 static void note_stream_input(struct name *name, const struct record *record) {
     bool is_peek = record->kind == RECORD_PEEKED;
+    if (!is_peek && !record->tls && !name->first_ns) name->first_ns = record->time_ns;
     if (record->length >= name->unread) {
         name->peek = is_peek ? record : NULL;
         name->unread = is_peek ? record->length : 0;
@@ -133,7 +157,10 @@ static void note_stream_input(struct name *name, const struct record *record) {
 
 static void note_record(struct writer *writer, const struct record *record) {
     if (!writer->time_ns) writer->time_ns = record->time_ns;
-    if (record->kind == RECORD_SUPERSEDED) name_of(writer, record)->superseded = 1;
+    if (record->kind == RECORD_TERMS) {
+        struct name *name = name_of(writer, record);
+        name->terms = name->terms ?: record, name->peek = NULL, name->unread = 0;
+    }
     if (is_stream_input(record)) note_stream_input(name_of(writer, record), record);
     if (is_datagram(record)) socket_of(writer, record)->peek = record;
     if (record->kind == RECORD_WITHDRAWN) name_of(writer, record)->peek = NULL, socket_of(writer, record)->peek = NULL;

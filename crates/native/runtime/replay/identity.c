@@ -142,6 +142,10 @@ static uint8_t next_fixed_byte(void) {
     return ((mixed ^ mixed >> 27) * 0x94d049bb133111eb) >> 56;
 }
 
+void fill_fixed(uint8_t *bytes, size_t size) {
+    for (size_t at = 0; at < size; at++) bytes[at] = next_fixed_byte();
+}
+
 /* Gives the transcript's random bytes, and then fixed ones. */
 static void fill_random(uint8_t *bytes, size_t size) {
     start();

@@ -182,16 +182,10 @@ struct virtual_socket {
     int awaited_by; /* The process that has told the supervisor that it waits for a client here. */
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
-    bool datagrams, is_accepted, dialled, plaintext, handshaken;
+    bool datagrams, is_accepted;
     struct address bound, peer;
     struct bytes notes;
     uint32_t noted_peer; /* For a datagram socket, the sender whom the notes describe. */
-    /* What a skipped handshake has led to. */
-    struct {
-        char *name;
-        void *certificate, *session;
-        uint16_t record_left;
-    } tls;
     bool mapped; /* Whether its peer has an IPv4 address, which an IPv6 socket must show as such. */
     struct socket_option {
         int16_t level, name, size;
@@ -424,6 +418,11 @@ void undo_request(void);
 void unprotect_undoably(char *page);
 bool is_undoable(void);
 _Noreturn void abandon_request(void);
+
+/* ---- identity.c */
+
+/* Gives bytes that look random, and are the same on every host. */
+void fill_fixed(uint8_t *bytes, size_t size);
 
 /* ---- ids.c */
 

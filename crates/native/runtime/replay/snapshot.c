@@ -88,7 +88,7 @@ static void become_snapshot(void) {
     uint64_t server_action[4];
     const uint64_t default_action[4] = {0};
     RAW(rt_sigaction, SIGCHLD, default_action, server_action, sizeof(uint64_t));
-    tell(MESSAGE_FROZEN, RAW(getpid), FOLLOWS_UNKNOWNS | HAS_FULL_MACHINE | has_unknown(), -1);
+    tell(MESSAGE_FROZEN, RAW(getpid), FOLLOWS_UNKNOWNS | HAS_FULL_MACHINE | HAS_REAL_TLS | has_unknown(), -1);
     struct message request;
     int received[3];
     while (receive_with(channel, &request, sizeof request, received) > 0) {

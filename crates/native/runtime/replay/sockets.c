@@ -7,7 +7,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-enum { SOCKETS_MAX = 1024, FIRST_CLIENT_PORT = 32768, CLIENT_PORTS = 16384, TLS_HANDSHAKE = 0x16 };
+enum { SOCKETS_MAX = 1024, FIRST_CLIENT_PORT = 32768, CLIENT_PORTS = 16384 };
 
 static struct virtual_socket sockets[SOCKETS_MAX];
 static unsigned sockets_made;
@@ -127,14 +127,16 @@ static long answer_accept(const struct call *call) {
     const struct virtual_socket *listener = socket_of(call->args[0]);
     if (!listener || !listener->position) return listener ? -EINVAL : no_socket(call);
     note_wait_for(call->args[0]);
-    bool plaintext;
+    bool is_to_skip_tls;
     int received[3];
-    const long result = receive_with((int)call->args[0], &plaintext, 1, received);
+    const long result = receive_with((int)call->args[0], &is_to_skip_tls, 1, received);
     if (result <= 0 || received[0] < 0) return result < 0 ? result : -ECONNABORTED;
+    /* Only a supervisor from before 0.4.0 asks for that. It must not take the request for a clean one. */
+    if (is_to_skip_tls) give_up("skip a TLS handshake");
     /* A snapshot gives the listener a new inode while this call waits, but keeps its record. */
     struct virtual_socket *connection = remember((struct virtual_socket){
         .inode = inode_of(received[0]), .family = listener->family, .port = listener->port, .bound = listener->bound,
-        .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .is_accepted = true, .plaintext = plaintext});
+        .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .is_accepted = true});
     take_notes(connection);
     memcpy(connection->options, listener->options, sizeof listener->options);
     doubt_low_water_mark(connection);
@@ -163,8 +165,6 @@ static long answer_connect(const struct call *call) {
         do {
             if (!dials) return refuse_connection((void *)call->args[1]);
         } while (!__atomic_compare_exchange_n(&world->dials, &dials, dials - 1, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
-        /* Nobody could answer a real handshake with a back end. */
-        socket->plaintext = socket->dialled = true;
         take_notes(socket);
         tell(MESSAGE_DIALLED, 0, socket->inode, -1);
     }
@@ -264,12 +264,10 @@ static long answer_recvfrom(const struct call *call) {
     note_wait_for(args[0]);
     const socklen_t room = args[4] ? *(socklen_t *)args[5] : 0;
     const long result = await_input(args[0], args[3]) ?: fail_if_reset(args[0], pass_on(call));
-    struct virtual_socket *socket = args[4] || args[3] & MSG_PEEK ? socket_of(args[0]) : NULL;
+    struct virtual_socket *socket = args[4] ? socket_of(args[0]) : NULL;
     if (result < 0 || !socket) return result;
-    if (args[4] && socket->datagrams) *(socklen_t *)args[5] = room;
+    if (socket->datagrams) *(socklen_t *)args[5] = room;
     write_sender(socket, args[4], args[5]);
-    /* A server such as nginx peeks at the first byte, to see whether the client speaks TLS. */
-    if (result && args[3] & MSG_PEEK && socket->plaintext && !socket->handshaken) *(char *)args[1] = TLS_HANDSHAKE;
     return result;
 }
 

@@ -1,184 +1,253 @@
-/* Skips OpenSSL on connections whose transcript holds plaintext. Any other connection gets the real
- * library, so that a bug in a handshake can be replayed too. */
-#include "tls.h"
+/* A server's TLS library has a real handshake with the supervisor. This makes it accept the certificate that it is shown.
+ *
+ * A transcript has a peer's own certificate at most, without its key or its issuers. `sandbox/tls/identity.rs` in the crate
+ * `cordon-replay` has the other side. The library is built without the headers of OpenSSL and GnuTLS. */
+#include "replay.h"
 
 #include <dlfcn.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
+#include <link.h>
+#include <stdlib.h>
 
-/* These are OpenSSL's values, so that the library can be built without its headers. */
-enum { ERROR_NONE = 0, ERROR_WANT_READ = 2, ERROR_WANT_WRITE = 3, ERROR_SYSCALL = 5, ERROR_ZERO_RETURN = 6 };
-enum { EARLY_DATA_FINISH = 2, RECORD_BYTES_MAX = 16384 };
-enum { FILTER_TYPE = 0x207, FILTER_HANDSHAKE = 101, FILTER_SET_SESSION = 109, FILTER_GET_SESSION = 110 };
-enum { RETRY_FLAGS = 0xf, RETRY_READ = 0x9, RETRY_WRITE = 0xa };
+static const char PROOF[] = "cordon has no key", MARK[] = "cordon:";
+enum standing { STRANGER = 'u', VERIFIED = 'v', STAND_IN = 's' };
+static const long STAND_IN_SERIAL = 0x636f72646f6e;
+/* A callback may count its calls, so a chain of unknown length is tried with each length up to this. */
+enum { LINKS_MAX = 5 };
 
-int SSL_get_fd(const void *tls);
-
-static THREAD_LOCAL int last_error;
-
-/* A plug-in that was loaded with RTLD_LOCAL keeps its OpenSSL out of the loader's order. */
-void *find_openssl(const char *name) {
+/* A plug-in that was loaded with RTLD_LOCAL keeps its libraries out of the loader's order. */
+static void *find(const char *name) {
+    static const char *const libraries[] = {"libssl.so.3", "libcrypto.so.3", "libgnutls.so.30"};
     void *found = dlsym(RTLD_NEXT, name);
-    void *library = found ? NULL : dlopen("libssl.so.3", RTLD_LAZY | RTLD_NOLOAD);
-    if (library) found = dlsym(library, name);
-    if (!found) give_up("find OpenSSL");
+    for (size_t at = 0; !found && at < COUNT(libraries); at++) {
+        void *library = dlopen(libraries[at], RTLD_LAZY | RTLD_NOLOAD);
+        if (library) found = dlsym(library, name);
+    }
     return found;
 }
 
-struct virtual_socket *skipped(const void *tls) {
-    struct virtual_socket *socket = socket_of(REAL(SSL_get_fd)(tls));
-    return socket && socket->plaintext ? socket : NULL;
+#define REAL(name)                                                \
+    ({                                                            \
+        static __typeof__(&(name)) real;                          \
+        if (!real && !(real = find(#name))) give_up("find " #name); \
+        real;                                                     \
+    })
+
+static bool is_tls_library(void *code) {
+    struct dl_find_object object;
+    const char *path = _dl_find_object(code, &object) == 0 ? object.dlfo_link_map->l_name : "";
+    return strstr(path, "/libssl.so") || strstr(path, "/libgnutls.so");
 }
 
-static bool skip_handshake(void *tls) {
-    struct virtual_socket *socket = skipped(tls);
-    if (!socket || socket->handshaken) return socket;
-    tell(MESSAGE_PLAINTEXT, 0, 0, -1);
-    socket->handshaken = true;
-    imitate_handshake(tls, socket);
-    return true;
+#define IS_INNER_CALL is_tls_library(__builtin_return_address(0))
+
+static bool is_proof(const uint8_t *bytes, size_t size) { return size == strlen(PROOF) && memcmp(bytes, PROOF, size) == 0; }
+
+static enum standing standing_in(const uint8_t *random) { return memcmp(random, MARK, strlen(MARK)) ? STRANGER : random[strlen(MARK)]; }
+
+/* ---- OpenSSL */
+
+enum { IGNORE_DATES = 0x200000 };
+
+typedef int link_callback(int is_valid, void *verification);
+typedef int chain_callback(void *verification, void *argument);
+
+size_t SSL_get_client_random(const void *tls, uint8_t *bytes, size_t size), SSL_get_server_random(const void *tls, uint8_t *bytes, size_t size);
+int SSL_is_server(const void *tls), SSL_get_ex_data_X509_STORE_CTX_idx(void);
+void *X509_STORE_CTX_get_ex_data(const void *verification, int index);
+link_callback *X509_STORE_CTX_get_verify_cb(const void *verification);
+void X509_STORE_CTX_set_verify_cb(void *verification, link_callback *on_link);
+void X509_STORE_CTX_set_flags(void *verification, unsigned long flags);
+void X509_STORE_CTX_set_error(void *verification, int error), X509_STORE_CTX_set_error_depth(void *verification, int depth);
+void X509_STORE_CTX_set_current_cert(void *verification, void *certificate);
+void *OPENSSL_sk_value(const void *list, int index), *X509_get0_serialNumber(const void *certificate);
+int OPENSSL_sk_num(const void *list), X509_check_issued(void *issuer, void *subject);
+long ASN1_INTEGER_get(const void *number);
+
+static int give_fixed_bytes(uint8_t *bytes, int size) { return fill_fixed(bytes, size), 1; }
+static int agree(void) { return 1; }
+
+/* OpenSSL's own generator stirs in addresses and the processor's clock, so each replay would have other keys. */
+static void fix_random_bytes(void) {
+    static const struct {
+        void *seed, *bytes, *cleanup, *add, *pseudo_bytes, *status;
+    } method = {agree, give_fixed_bytes, NULL, agree, give_fixed_bytes, agree};
+    int (*set_method)(const void *method) = find("RAND_set_rand_method");
+    if (set_method) set_method(&method);
 }
 
-static long outcome(long result, int would_block) {
-    if (result >= 0) return last_error = result ? ERROR_NONE : ERROR_ZERO_RETURN, result;
-    errno = (int)-result;
-    last_error = result == -EAGAIN ? would_block : ERROR_SYSCALL;
-    return -1;
+EXPORTED void *SSL_CTX_new(const void *method) { return fix_random_bytes(), REAL(SSL_CTX_new)(method); }
+
+EXPORTED int EVP_DigestVerify(void *digest, const uint8_t *signature, size_t size, const uint8_t *text, size_t text_size) {
+    return is_proof(signature, size) && IS_INNER_CALL ? 1 : REAL(EVP_DigestVerify)(digest, signature, size, text, text_size);
 }
 
-static long receive(void *tls, void *bytes, size_t size, int flags) {
-    const long result = await_input(REAL(SSL_get_fd)(tls), flags) ?: RAW(recvfrom, REAL(SSL_get_fd)(tls), bytes, size, flags);
-    struct virtual_socket *socket = skipped(tls);
-    if (socket) socket->tls.record_left = result == (long)size && size < RECORD_BYTES_MAX ? RECORD_BYTES_MAX - size : 0;
-    return outcome(result, ERROR_WANT_READ);
+static enum standing standing_of(const void *tls) {
+    uint8_t random[sizeof MARK] = "";
+    if (tls) (REAL(SSL_is_server)(tls) ? REAL(SSL_get_client_random) : REAL(SSL_get_server_random))(tls, random, sizeof random);
+    return standing_in(random);
 }
 
-static long transmit(void *tls, const void *bytes, size_t size) {
-    return outcome(RAW(sendto, REAL(SSL_get_fd)(tls), bytes, size, MSG_NOSIGNAL), ERROR_WANT_WRITE);
+/* A program may verify certificates, and have no TLS. */
+static enum standing standing_under(const void *verification) {
+    if (!find("SSL_is_server")) return STRANGER;
+    return standing_of(REAL(X509_STORE_CTX_get_ex_data)(verification, REAL(SSL_get_ex_data_X509_STORE_CTX_idx)()));
 }
 
-static int counted(long result, size_t *count) {
-    *count = result > 0 ? result : 0;
-    return result > 0;
+/* The verification that a callback is being shown, if it differs from the real one. That matters once the callback looks. */
+static THREAD_LOCAL const void *unfaithful;
+static THREAD_LOCAL link_callback *own_on_link;
+
+#define LOOKS_AT_CHAIN(type, name)                                         \
+    EXPORTED type name(const void *verification) {                         \
+        if (verification == unfaithful && !IS_INNER_CALL) doubt_crashes(); \
+        return REAL(name)(verification);                                   \
+    }
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get_current_cert)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_current_issuer)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_cert)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_chain)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get1_chain)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_untrusted)
+LOOKS_AT_CHAIN(int, X509_STORE_CTX_get_num_untrusted)
+LOOKS_AT_CHAIN(int, X509_STORE_CTX_get_error_depth)
+
+/* The server's own callback hears of the links only while the chain has no flaw. */
+static int overlook_flaws(int is_valid, void *verification) {
+    if (!is_valid) unfaithful = verification;
+    return unfaithful == verification || own_on_link(is_valid, verification);
 }
 
-EXPORTED int SSL_accept(void *tls) { return skip_handshake(tls) ? 1 : REAL(SSL_accept)(tls); }
-EXPORTED int SSL_connect(void *tls) { return skip_handshake(tls) ? 1 : REAL(SSL_connect)(tls); }
-EXPORTED int SSL_do_handshake(void *tls) { return skip_handshake(tls) ? 1 : REAL(SSL_do_handshake)(tls); }
-EXPORTED int SSL_shutdown(void *tls) { return skipped(tls) ? 1 : REAL(SSL_shutdown)(tls); }
-
-EXPORTED int SSL_is_init_finished(const void *tls) {
-    const struct virtual_socket *socket = skipped(tls);
-    return socket ? socket->handshaken : REAL(SSL_is_init_finished)(tls);
+/* A chain that is shorter than `links` repeats its last certificate. */
+static void show_each_link(void *verification, link_callback *on_link, int links) {
+    const void *chain = REAL(X509_STORE_CTX_get0_chain)(verification);
+    const int known = REAL(OPENSSL_sk_num)(chain);
+    if (known < 1) return doubt_crashes();
+    for (int depth = (links > known ? links : known) - 1; depth >= 0; depth--) {
+        REAL(X509_STORE_CTX_set_error_depth)(verification, depth);
+        REAL(X509_STORE_CTX_set_current_cert)(verification, REAL(OPENSSL_sk_value)(chain, depth < known ? depth : known - 1));
+        if (!on_link(1, verification)) doubt_crashes();
+    }
 }
 
-EXPORTED int SSL_in_init(const void *tls) {
-    const struct virtual_socket *socket = skipped(tls);
-    return socket ? !socket->handshaken : REAL(SSL_in_init)(tls);
+/* OpenSSL's own callback is in its library, and so is the same for a chain of any length. */
+static bool is_default(link_callback *on_link) {
+    Dl_info object;
+    return dladdr((void *)on_link, &object) && strstr(object.dli_fname, "/libcrypto.so");
 }
 
-EXPORTED int SSL_get_error(const void *tls, int result) {
-    if (!skipped(tls)) return REAL(SSL_get_error)(tls, result);
-    return result > 0 ? ERROR_NONE : last_error;
+/* For a stand-in, one replay skips the server's callback, and the others show it chains of each length. */
+EXPORTED int X509_verify_cert(void *verification) {
+    const enum standing standing = standing_under(verification);
+    if (standing == STRANGER) return REAL(X509_verify_cert)(verification);
+    const void *outer = unfaithful;
+    link_callback *on_link = own_on_link = REAL(X509_STORE_CTX_get_verify_cb)(verification);
+    /* A replay's date need not be that of the recording. */
+    REAL(X509_STORE_CTX_set_flags)(verification, IGNORE_DATES);
+    REAL(X509_STORE_CTX_set_verify_cb)(verification, overlook_flaws);
+    const int result = REAL(X509_verify_cert)(verification);
+    REAL(X509_STORE_CTX_set_verify_cb)(verification, on_link);
+    if (unfaithful != verification) return result;
+    REAL(X509_STORE_CTX_set_error)(verification, 0);
+    const int links = is_default(on_link) ? 0 : (int)doubt(LINKS_MAX);
+    if (links || standing == VERIFIED) show_each_link(verification, on_link, links);
+    unfaithful = outer;
+    return 1;
 }
 
-EXPORTED int SSL_read(void *tls, void *bytes, int size) {
-    return skip_handshake(tls) ? (int)receive(tls, bytes, size, 0) : REAL(SSL_read)(tls, bytes, size);
+struct judge {
+    chain_callback *on_chain;
+    void *argument;
+};
+
+/* A server's own verification may need more than the transcript has, so the replay goes on whatever that says. */
+static int judge_chain(void *verification, void *given) {
+    const struct judge *judge = given;
+    const enum standing standing = standing_under(verification);
+    if (standing == STRANGER) return judge->on_chain(verification, judge->argument);
+    if (standing == STAND_IN && !may_refuse()) return 1;
+    if (standing == STAND_IN) unfaithful = verification;
+    if (judge->on_chain(verification, judge->argument) != 1) doubt_crashes();
+    REAL(X509_STORE_CTX_set_error)(verification, 0);
+    unfaithful = NULL;
+    return 1;
 }
 
-EXPORTED int SSL_read_ex(void *tls, void *bytes, size_t size, size_t *count) {
-    return skip_handshake(tls) ? counted(receive(tls, bytes, size, 0), count) : REAL(SSL_read_ex)(tls, bytes, size, count);
+EXPORTED void SSL_CTX_set_cert_verify_callback(void *context, chain_callback *on_chain, void *argument) {
+    struct judge *judge = on_chain ? malloc(sizeof *judge) : NULL;
+    if (judge) *judge = (struct judge){on_chain, argument};
+    REAL(SSL_CTX_set_cert_verify_callback)(context, judge ? judge_chain : on_chain, judge ? judge : argument);
 }
 
-EXPORTED int SSL_read_early_data(void *tls, void *bytes, size_t size, size_t *count) {
-    return skip_handshake(tls) ? (*count = 0, EARLY_DATA_FINISH) : REAL(SSL_read_early_data)(tls, bytes, size, count);
+/* The server may take for granted a field that all its peers' certificates have, and that the stand-in lacks. */
+#define LOOKS_AT_CERTIFICATE(name)                                                                                        \
+    EXPORTED void *name(const void *holder) {                                                                             \
+        void *certificate = REAL(name)(holder);                                                                           \
+        const long serial = certificate ? REAL(ASN1_INTEGER_get)(REAL(X509_get0_serialNumber)(certificate)) : 0;          \
+        if (serial == STAND_IN_SERIAL && !IS_INNER_CALL) doubt_crashes();                                                 \
+        return certificate;                                                                                               \
+    }
+LOOKS_AT_CERTIFICATE(SSL_get0_peer_certificate)
+LOOKS_AT_CERTIFICATE(SSL_get1_peer_certificate)
+LOOKS_AT_CERTIFICATE(SSL_SESSION_get0_peer)
+
+void *SSL_get0_verified_chain(const void *tls);
+
+static void doubt_unless_whole(const void *tls) {
+    const enum standing standing = standing_of(tls);
+    const void *chain = standing == VERIFIED ? REAL(SSL_get0_verified_chain)(tls) : NULL;
+    void *last = chain ? REAL(OPENSSL_sk_value)(chain, REAL(OPENSSL_sk_num)(chain) - 1) : NULL;
+    if (standing == STAND_IN || (last && REAL(X509_check_issued)(last, last))) doubt_crashes();
 }
 
-EXPORTED int SSL_peek(void *tls, void *bytes, int size) {
-    return skip_handshake(tls) ? (int)receive(tls, bytes, size, MSG_PEEK) : REAL(SSL_peek)(tls, bytes, size);
+#define LOOKS_AT_ISSUERS(name)                        \
+    EXPORTED void *name(const void *tls) {            \
+        if (!IS_INNER_CALL) doubt_unless_whole(tls);  \
+        return REAL(name)(tls);                       \
+    }
+LOOKS_AT_ISSUERS(SSL_get_peer_cert_chain)
+LOOKS_AT_ISSUERS(SSL_get0_verified_chain)
+
+/* ---- GnuTLS */
+
+enum { SIGNER_NOT_FOUND = 1 << 6 };
+
+struct datum {
+    const uint8_t *bytes;
+    unsigned size;
+};
+
+void gnutls_session_get_random(void *session, struct datum *of_client, struct datum *of_server);
+
+EXPORTED int gnutls_pubkey_verify_data2(void *key, int algorithm, unsigned flags, const struct datum *text, const struct datum *signature) {
+    return is_proof(signature->bytes, signature->size) && IS_INNER_CALL ? 0 : REAL(gnutls_pubkey_verify_data2)(key, algorithm, flags, text, signature);
 }
 
-EXPORTED int SSL_peek_ex(void *tls, void *bytes, size_t size, size_t *count) {
-    if (!skip_handshake(tls)) return REAL(SSL_peek_ex)(tls, bytes, size, count);
-    return counted(receive(tls, bytes, size, MSG_PEEK), count);
+static enum standing standing_of_session(void *session) {
+    struct datum of_client, of_server;
+    REAL(gnutls_session_get_random)(session, &of_client, &of_server);
+    return standing_in(of_client.bytes) == STRANGER ? standing_in(of_server.bytes) : standing_in(of_client.bytes);
 }
 
-EXPORTED int SSL_write(void *tls, const void *bytes, int size) {
-    return skip_handshake(tls) ? (int)transmit(tls, bytes, size) : REAL(SSL_write)(tls, bytes, size);
-}
+/* What GnuTLS last found wrong with a chain that was then let through. */
+static THREAD_LOCAL unsigned overlooked;
 
-EXPORTED int SSL_write_ex(void *tls, const void *bytes, size_t size, size_t *count) {
-    return skip_handshake(tls) ? counted(transmit(tls, bytes, size), count) : REAL(SSL_write_ex)(tls, bytes, size, count);
-}
+#define VERIFIES(name, parameters, ...)                                        \
+    EXPORTED int name parameters {                                             \
+        const int result = REAL(name)(session, __VA_ARGS__);                   \
+        if (result || standing_of_session(session) == STRANGER) return result; \
+        overlooked |= *flaws;                                                  \
+        return *flaws = 0, 0;                                                  \
+    }
+VERIFIES(gnutls_certificate_verify_peers, (void *session, void *purposes, unsigned count, unsigned *flaws), purposes, count, flaws)
+VERIFIES(gnutls_certificate_verify_peers2, (void *session, unsigned *flaws), flaws)
+VERIFIES(gnutls_certificate_verify_peers3, (void *session, const char *host, unsigned *flaws), host, flaws)
 
-/* What a full read leaves of a send is taken for the rest of its record. */
-EXPORTED int SSL_pending(const void *tls) {
-    const struct virtual_socket *socket = skipped(tls);
-    if (!socket) return REAL(SSL_pending)(tls);
-    int queued = 0;
-    RAW(ioctl, REAL(SSL_get_fd)(tls), FIONREAD, &queued);
-    return queued < socket->tls.record_left ? queued : socket->tls.record_left;
-}
-
-/* OpenSSL's filter for a chain of BIOs bypasses the functions above, so the server gets a copy that uses them. */
-void *BIO_new(const void *method), *BIO_meth_new(int type, const char *name), *SSL_new(void *context);
-long BIO_ctrl(void *filter, int command, long number, void *argument);
-void BIO_set_flags(void *filter, int flags), BIO_clear_flags(void *filter, int flags);
-void SSL_set_accept_state(void *tls), SSL_set_connect_state(void *tls);
-typedef int transfer(void *tls, void *bytes, size_t size, size_t *count);
-
-static int through_filter(transfer *function, void *filter, void *bytes, size_t size, size_t *count) {
-    void *tls = NULL;
-    REAL(BIO_ctrl)(filter, FILTER_GET_SESSION, 0, (void *)&tls);
-    const int error = SSL_get_error(tls, function(tls, bytes, size, count));
-    REAL(BIO_clear_flags)(filter, RETRY_FLAGS);
-    if (error == ERROR_WANT_READ) REAL(BIO_set_flags)(filter, RETRY_READ);
-    if (error == ERROR_WANT_WRITE) REAL(BIO_set_flags)(filter, RETRY_WRITE);
-    return error == ERROR_NONE ? 1 : -(error != ERROR_ZERO_RETURN);
-}
-
-static int read_filter(void *filter, void *bytes, size_t size, size_t *count) {
-    return through_filter(SSL_read_ex, filter, bytes, size, count);
-}
-
-static int write_filter(void *filter, void *bytes, size_t size, size_t *count) {
-    return through_filter((transfer *)SSL_write_ex, filter, bytes, size, count);
-}
-
-static int put_to_filter(void *filter, char *text) {
-    size_t count = 0;
-    const int result = write_filter(filter, text, strlen(text), &count);
-    return result > 0 ? (int)count : result;
-}
-
-static __typeof__(&BIO_ctrl) control_original;
-
-static long control_filter(void *filter, int command, long number, void *argument) {
-    void *tls = NULL;
-    if (command == FILTER_HANDSHAKE) control_original(filter, FILTER_GET_SESSION, 0, (void *)&tls);
-    return tls && skip_handshake(tls) ? 1 : control_original(filter, command, number, argument);
-}
-
-#define PART(method, part) ((void *(*)(const void *))find_openssl("BIO_meth_get_" #part))(method)
-#define SET_PART(method, part, value) ((int (*)(void *, void *))find_openssl("BIO_meth_set_" #part))(method, value)
-
-EXPORTED const void *BIO_f_ssl(void) {
-    static void *made;
-    if (made) return made;
-    const void *original = REAL(BIO_f_ssl)();
-    control_original = PART(original, ctrl);
-    void *copy = REAL(BIO_meth_new)(FILTER_TYPE, "ssl");
-    SET_PART(copy, create, PART(original, create)), SET_PART(copy, destroy, PART(original, destroy));
-    SET_PART(copy, ctrl, control_filter), SET_PART(copy, callback_ctrl, PART(original, callback_ctrl));
-    SET_PART(copy, read_ex, read_filter), SET_PART(copy, write_ex, write_filter), SET_PART(copy, puts, put_to_filter);
-    return made = copy;
-}
-
-EXPORTED void *BIO_new_ssl(void *context, int is_client) {
-    void *filter = REAL(BIO_new)(BIO_f_ssl());
-    void *tls = REAL(SSL_new)(context);
-    if (!filter || !tls) return NULL;
-    (is_client ? REAL(SSL_set_connect_state) : REAL(SSL_set_accept_state))(tls);
-    REAL(BIO_ctrl)(filter, FILTER_SET_SESSION, 1, tls);
-    return filter;
+/* This gives the whole chain, so it casts doubt if that lacks an issuer. */
+EXPORTED const void *gnutls_certificate_get_peers(void *session, unsigned *count) {
+    const void *chain = REAL(gnutls_certificate_get_peers)(session, count);
+    const enum standing standing = chain && !IS_INNER_CALL ? standing_of_session(session) : STRANGER;
+    overlooked = 0;
+    if (standing == VERIFIED) gnutls_certificate_verify_peers2(session, &(unsigned){0});
+    if (standing == STAND_IN || overlooked & SIGNER_NOT_FOUND) doubt_crashes();
+    return chain;
 }

@@ -24,7 +24,7 @@ enum message_kind {
     MESSAGE_WAITING = 6,   /* The process `number` waits for a client, at the address that `id` stands for. */
     MESSAGE_FROZEN = 7,    /* The snapshot, which is the process `number`, can fork. */
     MESSAGE_READY = 8,     /* The replay `number` is confined. Carries its filter's listener. */
-    MESSAGE_PLAINTEXT = 9, /* A TLS handshake was skipped. */
+    MESSAGE_PLAINTEXT = 9, /* The library of a build from before 0.4.0 has skipped a TLS handshake. */
     MESSAGE_EXITED = 10,   /* The program has ended, with the wait status `number`. */
     MESSAGE_FORKED = 11,   /* The process `number` came from fork `id` of start-up. */
     MESSAGE_LOOSE_END = 12, /* Carries the end of a pipe or a pair that only another process had. */
@@ -51,7 +51,7 @@ enum message_kind {
 enum { REFUSED_BY_HOST = 1 };
 
 /* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
-enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4 };
+enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4, HAS_REAL_TLS = 128 };
 
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 

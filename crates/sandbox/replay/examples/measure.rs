@@ -1,4 +1,5 @@
 //! Builds a server's folder, replays files against it, and prints the verdicts and the times.
+//! A `.module` in place of the folder is a build that another version has made.
 //!
 //!     cargo run -p cordon-replay --example measure -- SERVICE_DIR REPEATS FILE...
 
@@ -18,10 +19,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [service, repeats, files @ ..] = &arguments[..] else {
         return Err("usage: measure SERVICE_DIR REPEATS FILE...".into());
     };
-    let built = build(service.as_ref()).map_err(|error| error.to_string())?;
-    built.warnings.iter().for_each(|warning| println!("warning: {warning}"));
-    println!("bundle: {} bytes, {}", built.bundle.len(), blake3::hash(&built.bundle));
-    let (bundle, cache) = (Arc::new(Bundle::open(built.bundle.into())?), tempfile::tempdir()?);
+    let bundle = match service.ends_with(".module") {
+        true => std::fs::read(service)?,
+        false => build(service.as_ref()).map_err(|error| error.to_string())?.bundle,
+    };
+    println!("bundle: {} bytes, {}", bundle.len(), blake3::hash(&bundle));
+    let (bundle, cache) = (Arc::new(Bundle::open(bundle.into())?), tempfile::tempdir()?);
     for what in ["unpacking and starting", "starting"] {
         let (began, sandbox) = (Instant::now(), Sandbox::new(bundle.clone(), cache.path()));
         sandbox.replay(&Transcript::default(), Duration::from_secs(1));

@@ -50,7 +50,7 @@ fn each_imitated_call_has_the_results_and_the_errors_that_it_has_outside_the_san
     check_cases(EVERY_CALL, Native::with_sanitizer);
 }
 
-/// The stand-ins for OpenSSL are left to the tests of servers, since a harness has no TLS.
+/// The wrappers for TLS libraries are left to the tests of servers, since a harness has no TLS.
 #[test]
 fn no_imitated_call_lacks_a_comparison() {
     let is_name = |letter: char| letter == '_' || letter.is_ascii_alphanumeric();

@@ -122,6 +122,7 @@ fn datagrams_pauses_back_ends_and_plaintext_are_recorded() {
         data(3, "answer"),
         Event::Close { connection: 3 },
         Event::Open { connection: 5, listener: 0, tls: true },
+        Event::Random { bytes: b"cordon note 1v\x01\0\0"[..].into() },
         data(5, "secret"),
         data(5, "more"),
     ];

@@ -83,6 +83,7 @@ pub fn judge(bundle: &Bundle, outcome: &Outcome) -> Judged {
     let is_faithful = !outcome.called_for_help
         && !outcome.needs_missing_file
         && heard.refused.is_none()
+        && outcome.outlook.handshakes.are_faithful()
         && doubtful.is_empty();
     let end = match stop {
         None if is_faithful => End::Finished(Finished(())),

@@ -27,6 +27,7 @@ mod routing;
 mod snapshot;
 mod start_up;
 mod tasks;
+mod tls;
 mod trials;
 mod watch;
 mod wire;

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdown};
 
 use super::routing;
+use super::tls::{Handshakes, Manner, Session, Terms, from_hello};
 use super::wire::{pair, send_with};
 
 /// The most connections that are open at once. Beyond it, the one that has been quiet longest is closed.
@@ -22,6 +23,8 @@ const CONNECTIONS_MAX: usize = 256;
 const SOCKETS_MAX: usize = 256;
 /// The kernel may lower this, to about 400 KB by default.
 const SEND_BUFFER_BYTES: usize = 4 << 20;
+/// A back end remembers this much of what it has not answered, which is enough for a hello.
+const UNANSWERED_BYTES_MAX: usize = 16 << 10;
 /// The longest datagrams that UDP carries over IPv4 and over IPv6.
 const DATAGRAM_BYTES_MAX: [usize; 2] = [65_507, 65_527];
 
@@ -39,6 +42,8 @@ struct Peer {
     /// Whether the transcript has closed it, and whether the server has been told.
     closing: bool,
     closed: bool,
+    /// Whether its stream ends with no notice from TLS.
+    is_cut_short: bool,
     /// Whether the server has finished sending.
     drained: bool,
     /// Whether the server takes it for a netlink socket.
@@ -49,6 +54,37 @@ struct Peer {
     /// Whether an input has made the server take clients here, as for an FTP transfer.
     listens_late: bool,
     last_used: u64,
+    tls: Option<Box<Session>>,
+    /// Only a socket that the server made has this. It is what the server has sent since the peer last did, since a
+    /// transcript says that TLS begins only after the server's hello.
+    unanswered: Option<Vec<u8>>,
+}
+
+impl Peer {
+    fn start_tls(&mut self, number: u32, terms: &Terms, all: &mut Handshakes) -> io::Result<()> {
+        let said = self.unanswered.take();
+        let start = if said.is_some() { Session::back_end } else { Session::client };
+        let session = self.tls.insert(Box::new(start(number, terms, all)?));
+        session.hear(from_hello(&said.unwrap_or_default()), all);
+        Ok(())
+    }
+
+    /// Takes what the server has sent, and returns whether that had any plain text.
+    fn hear(&mut self, bytes: &[u8], all: &mut Handshakes) -> bool {
+        if let Some(said) = self.unanswered.as_mut().filter(|it| it.len() < UNANSWERED_BYTES_MAX) {
+            said.extend(bytes);
+        }
+        self.tls.as_mut().map_or(!bytes.is_empty(), |it| it.hear(bytes, all))
+    }
+
+    fn is_handshaking(&self) -> bool {
+        self.tls.as_ref().is_some_and(|it| it.is_handshaking())
+    }
+
+    /// Whether it has shown, by a handshake, that the server reads it.
+    fn is_established(&self) -> bool {
+        self.tls.is_some() && !self.is_handshaking()
+    }
 }
 
 /// A listener's inode, and a number that stands for its address.
@@ -59,8 +95,9 @@ pub struct Peers {
     peers: BTreeMap<Key, Peer>,
     pub listeners: Vec<Listener>,
     pub datagram_sockets: Vec<Listener>,
-    /// The numbers that the server's next outgoing connections get.
-    pub dials: VecDeque<u32>,
+    /// The numbers that the server's next outgoing connections get, and the terms of those that begin with TLS.
+    pub dials: VecDeque<(u32, Option<Terms>)>,
+    pub handshakes: Handshakes,
     /// Whether the server has sent anything since this was last cleared.
     pub has_answered: bool,
     /// Whether the server has closed a connection with input that it had not read.
@@ -91,12 +128,15 @@ impl Peers {
             unsent,
             closing: false,
             closed: false,
+            is_cut_short: false,
             drained: false,
             is_routing: false,
             is_udp: false,
             is_ipv6: false,
             listens_late: false,
             last_used,
+            tls: None,
+            unanswered: matches!(key, Key::Socket(_)).then(Vec::new),
         };
         self.peers.insert(key, peer);
         let connections = self.peers.range(Key::Connection(0)..);
@@ -108,12 +148,21 @@ impl Peers {
         }
     }
 
-    pub fn dialled(&mut self, inode: u64) {
-        if let Some((peer, number)) =
-            self.peers.remove(&Key::Socket(inode)).zip(self.dials.pop_front())
-        {
-            self.insert(Key::Connection(number), peer.socket);
-        }
+    pub fn dialled(&mut self, inode: u64) -> io::Result<()> {
+        let dialled = self.peers.remove(&Key::Socket(inode)).zip(self.dials.pop_front());
+        let Some((Peer { socket, unanswered, .. }, (number, terms))) = dialled else {
+            return Ok(());
+        };
+        self.insert(Key::Connection(number), socket);
+        self.peers.entry(Key::Connection(number)).and_modify(|peer| peer.unanswered = unanswered);
+        terms.map_or(Ok(()), |terms| self.start_tls(number, &terms))
+    }
+
+    /// The connection's later bytes are encrypted. Nothing happens if it is gone, or has TLS already.
+    pub fn start_tls(&mut self, number: u32, terms: &Terms) -> io::Result<()> {
+        let peer = self.peers.get_mut(&Key::Connection(number));
+        let peer = peer.filter(|it| it.tls.is_none() && !it.closing);
+        peer.map_or(Ok(()), |it| it.start_tls(number, terms, &mut self.handshakes))
     }
 
     pub fn listen_late(&mut self, inode: u64) {
@@ -155,7 +204,8 @@ impl Peers {
     pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {
         let Some(listener) = self.destination(false, position) else { return Ok(()) };
         let (near, far) = pair(SocketType::STREAM)?;
-        match send_with(listener.socket.as_fd(), &[tls.into()], &[far.as_fd()]) {
+        let is_skipped = tls && self.handshakes.manner == Manner::Skipped;
+        match send_with(listener.socket.as_fd(), &[is_skipped.into()], &[far.as_fd()]) {
             Ok(()) => self.insert(Key::Connection(number), near),
             // The server has closed the listener, or its backlog is full.
             Err(error)
@@ -186,7 +236,12 @@ impl Peers {
     pub fn queue(&mut self, number: u32, bytes: &Bytes) {
         self.uses += 1;
         if let Some(peer) = self.peers.get_mut(&Key::Connection(number)).filter(|it| !it.closing) {
-            peer.unsent.extend((!bytes.is_empty()).then(|| bytes.clone()));
+            match &mut peer.tls {
+                _ if bytes.is_empty() => {}
+                Some(tls) => tls.queue(bytes.clone()),
+                None => peer.unsent.push_back(bytes.clone()),
+            }
+            peer.unanswered.iter_mut().for_each(Vec::clear);
             peer.last_used = self.uses;
         }
     }
@@ -196,6 +251,10 @@ impl Peers {
         let (first, last) = (number.unwrap_or(0), number.unwrap_or(u32::MAX));
         let peers = self.peers.range_mut(Key::Connection(first)..=Key::Connection(last));
         peers.for_each(|(_, peer)| peer.closing = true);
+    }
+
+    pub fn cut_short(&mut self, number: u32) {
+        self.peers.entry(Key::Connection(number)).and_modify(|peer| peer.is_cut_short = true);
     }
 
     pub fn is_connected(&self, number: u32) -> bool {
@@ -212,23 +271,24 @@ impl Peers {
 
     /// Whether the server has been sent anything that none of its processes has read.
     pub fn has_unread_input(&self) -> bool {
-        self.has_discarded_input || self.peers.values().any(|peer| is_queued(peer.socket.as_fd()))
+        let is_unread = |peer: &Peer| !peer.is_established() && is_queued(peer.socket.as_fd());
+        self.has_discarded_input || self.peers.values().any(is_unread)
     }
 
     /// The size of the largest piece that is next to be sent.
     pub fn largest_unsent(&self) -> usize {
-        self.peers
-            .values()
-            .filter_map(|peer| peer.unsent.front())
-            .map(Bytes::len)
-            .max()
-            .unwrap_or(0)
+        let plain = |peer: &Peer| peer.tls.as_ref().map(|it| it.next_size());
+        let next = |peer: &Peer| peer.unsent.front().map(Bytes::len).or_else(|| plain(peer));
+        self.peers.values().filter_map(next).max().unwrap_or(0)
     }
 
     /// Sends the next piece on each connection that has room, and returns whether anything was sent.
     pub fn flush(&mut self) -> bool {
         let mut progress = false;
         for peer in self.peers.values_mut() {
+            if let Some(tls) = peer.tls.as_mut().filter(|_| peer.unsent.is_empty()) {
+                peer.unsent.extend(tls.output(peer.closing && !peer.is_cut_short));
+            }
             if let Some(piece) = peer.unsent.front_mut() {
                 match send(&peer.socket, piece, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
                     Err(Errno::AGAIN) => continue,
@@ -236,7 +296,8 @@ impl Peers {
                     _ => _ = peer.unsent.pop_front(),
                 }
                 progress = true;
-            } else if peer.closing && !peer.closed {
+            } else if peer.closing && !peer.closed && !peer.is_handshaking() {
+                peer.tls.iter_mut().for_each(|it| it.note_end());
                 _ = shutdown(&peer.socket, Shutdown::Write);
                 (peer.closed, progress) = (true, true);
             }
@@ -264,9 +325,12 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&key) else { return };
         let received = recv(&peer.socket, &mut *buffer, RecvFlags::DONTWAIT);
         // It is a matter of timing whether the server has also hung up by now.
-        self.has_answered |= is_client && matches!(received, Ok((1.., _)));
-        self.has_discarded_input |= matches!(received, Err(Errno::CONNRESET));
+        let heard = &buffer[..received.map_or(0, |it| it.0)];
+        self.has_answered |= peer.hear(heard, &mut self.handshakes) && is_client;
+        self.has_discarded_input |= received == Err(Errno::CONNRESET) && !peer.is_established();
         match received {
+            // A server's last words may be the reason for which it refuses a handshake.
+            Ok((1.., _)) if peer.tls.is_some() => {}
             _ if events.intersects(PollFlags::HUP | PollFlags::ERR) => _ = self.peers.remove(&key),
             Ok((0, _)) => peer.drained = true,
             Ok((size, _)) if peer.is_routing => {

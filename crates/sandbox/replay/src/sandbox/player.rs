@@ -1,7 +1,10 @@
 //! Plays a transcript to a replay, one event each time that the server has nothing left to do.
 
+use std::time::Duration;
+
 use cordon_native::{Clock, Event, Transcript};
 
+use super::tls::{Handshakes, Manner, Terms, is_own_note};
 use super::watch::{Stop, TIME_MAX_NS, Watch};
 use super::wire::Word;
 
@@ -13,6 +16,9 @@ pub const LINGER_MS: [u64; 5] = [8, 32, 128, 512, 1024];
 const AFTER_CLOSING_MS: [u64; 2] = [128, 1024];
 /// The most outgoing connections that may be promised and not yet made.
 const DIALS_MAX: usize = 256;
+/// A handshake takes a dozen bytes of a transcript, so it earns its own processor time. Only so many do.
+const HANDSHAKE_PROCESSOR: Duration = Duration::from_millis(3);
+const PAID_HANDSHAKES_MAX: usize = 256;
 
 /// What a replay shows of how else its input could have ended.
 #[derive(Clone, Default)]
@@ -33,6 +39,7 @@ pub struct Outlook {
     pub has_timed_out: bool,
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
     pub silent_events: usize,
+    pub handshakes: Handshakes,
 }
 
 /// How far a replay got.
@@ -78,7 +85,7 @@ pub fn play(
             Event::Datagram { .. } => true,
             _ => false,
         };
-        deliver(watch, &events[0])?;
+        deliver(watch, &events[0], &events[1..])?;
         let is_silent =
             !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
         progress.answered.extend((!is_silent).then_some(position));
@@ -132,12 +139,15 @@ fn set_clock(watch: &mut Watch, clock: Clock) -> Result<(), Stop> {
 
 fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
     let (mut random, earlier) = (Vec::new(), watch.peers.dials.len());
-    for event in events {
+    let speaks_tls = watch.peers.handshakes.manner != Manner::Skipped;
+    for (at, event) in events.iter().enumerate() {
         match event {
+            _ if speaks_tls && is_own_note(event) => {}
             Event::Random { bytes } => random.extend_from_slice(bytes),
-            Event::Dial { connection, .. } if watch.peers.dials.len() < DIALS_MAX => {
+            Event::Dial { connection, tls } if watch.peers.dials.len() < DIALS_MAX => {
+                let terms = (*tls && speaks_tls).then(|| Terms::of(&events[at + 1..]));
                 // An earlier promise may never be taken up, if its request is not in the transcript.
-                watch.peers.dials.insert(watch.peers.dials.len() - earlier, *connection);
+                watch.peers.dials.insert(watch.peers.dials.len() - earlier, (*connection, terms));
                 watch.world.set(Word::Dials, watch.peers.dials.len() as u64)?;
             }
             _ => {}
@@ -149,11 +159,21 @@ fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
     Ok(())
 }
 
-fn deliver(watch: &mut Watch, event: &Event) -> Result<(), Stop> {
+fn deliver(watch: &mut Watch, event: &Event, notes: &[Event]) -> Result<(), Stop> {
+    let manner = watch.peers.handshakes.manner;
     match event {
+        Event::Open { connection, tls: true, .. }
+            if manner != Manner::Skipped && watch.peers.is_connected(*connection) =>
+        {
+            greet(watch, *connection, notes)?;
+        }
         Event::Open { connection, listener, tls } => {
             watch.peers.open(*connection, *listener, *tls)?;
+            watch.peers.handshakes.has_greeted |= *tls && manner == Manner::AsRecorded;
             watch.settle()?;
+            if *tls && matches!(manner, Manner::AsRecorded | Manner::WithStandIns) {
+                greet(watch, *connection, notes)?;
+            }
         }
         Event::Datagram { peer, listener, bytes } => {
             watch.world.set(Word::Peer, (*peer).into())?;
@@ -161,13 +181,36 @@ fn deliver(watch: &mut Watch, event: &Event) -> Result<(), Stop> {
             watch.settle()?;
         }
         Event::Data { connection, bytes } => watch.peers.queue(*connection, bytes),
-        Event::Close { connection } => watch.peers.close(Some(*connection)),
+        Event::Close { connection } => {
+            let abrupt = [Event::RESET_NOTE, Event::CUT_SHORT_NOTE];
+            if notes.iter().filter_map(Event::note_kind).any(|kind| abrupt.contains(&kind)) {
+                watch.peers.cut_short(*connection);
+            }
+            watch.peers.close(Some(*connection));
+        }
         Event::Pause { ns } => {
             watch.advance_to(watch.world.get(Word::UptimeNs)?.saturating_add(*ns))?
         }
         Event::Dial { .. } | Event::Random { .. } => {}
     }
     flush(watch)
+}
+
+/// Begins a handshake. The server's TLS library may seed itself to answer, and must not take the random bytes that were
+/// recorded for the server.
+fn greet(watch: &mut Watch, connection: u32, notes: &[Event]) -> Result<(), Stop> {
+    let words = [Word::RandomLength, Word::RandomTaken];
+    let kept = [watch.world.get(words[0])?, watch.world.get(words[1])?];
+    watch.world.set(Word::RandomLength, 0)?;
+    watch.peers.start_tls(connection, &Terms::of(notes))?;
+    watch.peers.flush();
+    watch.settle()?;
+    let handshakes = watch.peers.handshakes;
+    if handshakes.has_answer && handshakes.begun <= PAID_HANDSHAKES_MAX {
+        watch.budget.processor = watch.budget.processor.saturating_add(HANDSHAKE_PROCESSOR);
+        watch.budget.own_processor = watch.budget.own_processor.saturating_add(HANDSHAKE_PROCESSOR);
+    }
+    Ok(words.into_iter().zip(kept).try_for_each(|(word, value)| watch.world.set(word, value))?)
 }
 
 /// Sends what the connections have queued, for as long as the server takes it.
@@ -200,5 +243,5 @@ pub fn lingering() -> [Event; LINGER_MS.len()] {
 }
 
 pub fn linger(watch: &mut Watch, steps_ms: &[u64]) -> Result<(), Stop> {
-    steps_ms.iter().try_for_each(|ms| deliver(watch, &Event::Pause { ns: ms * 1_000_000 }))
+    steps_ms.iter().try_for_each(|ms| deliver(watch, &Event::Pause { ns: ms * 1_000_000 }, &[]))
 }

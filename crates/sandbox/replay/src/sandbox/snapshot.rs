@@ -19,6 +19,7 @@ use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
+use super::tls::Manner;
 use super::watch::{Budget, Heard, Passes, Stop, Watch};
 use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
 use super::{Cost, confine, filters, player};
@@ -99,6 +100,7 @@ pub struct Snapshot {
     pub follows_unknowns: bool,
     /// Whether the build's library knows the rules that make a full machine. An older one ignores them.
     pub has_full_machine: bool,
+    has_real_tls: bool,
     pub unknown_paths: BTreeSet<String>,
     pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
@@ -195,6 +197,7 @@ impl Snapshot {
             has_unknown: watch.heard.has_unknown,
             follows_unknowns: watch.heard.follows_unknowns,
             has_full_machine: watch.heard.has_full_machine,
+            has_real_tls: watch.heard.has_real_tls,
             unknown_paths: watch.heard.unknown_paths,
             known_folders: watch.known_folders,
             lacks: watch.heard.lacks,
@@ -257,18 +260,26 @@ impl Snapshot {
         passes: Option<Passes>,
         imagined: &[&str],
     ) -> io::Result<Outcome> {
-        self.in_fork(processor, |watch, Outcome { progress, outlook, .. }| {
-            if passes.is_some() {
-                watch.passes.clone_from(&passes);
-                watch.world.set(Word::ModeAndGuess, Mode::PastWrites as u64)?;
-            }
-            if !imagined.is_empty() {
-                watch.world.set_imagined(imagined)?;
-            }
-            let end = player::play(watch, transcript, ending, progress, outlook);
-            progress.has_cloned = watch.has_made_threads();
-            end
-        })
+        let play = |manner| {
+            self.in_fork(processor, |watch, Outcome { progress, outlook, .. }| {
+                watch.peers.handshakes.manner = manner;
+                if passes.is_some() {
+                    watch.passes.clone_from(&passes);
+                    watch.world.set(Word::ModeAndGuess, Mode::PastWrites as u64)?;
+                }
+                if !imagined.is_empty() {
+                    watch.world.set_imagined(imagined)?;
+                }
+                let end = player::play(watch, transcript, ending, progress, outlook);
+                progress.has_cloned = watch.has_made_threads();
+                outlook.handshakes = watch.peers.handshakes;
+                watch.heard.plaintext |= outlook.handshakes.has_answer;
+                end
+            })
+        };
+        let first = play(if self.has_real_tls { Manner::AsRecorded } else { Manner::Skipped })?;
+        let has_fault = matches!(first.stop, Some(Stop::Faulted));
+        first.outlook.handshakes.better_manner(has_fault).map_or(Ok(first), play)
     }
 
     /// If a fault follows an answer that a real machine might not give, this plays again with each other one.

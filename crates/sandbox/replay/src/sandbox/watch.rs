@@ -16,7 +16,7 @@ use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{
-    Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_UNKNOWN, Kind, Message,
+    Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_UNKNOWN, Kind, Message,
     NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
 };
 use crate::Harness;
@@ -112,8 +112,10 @@ pub struct Heard {
     pub has_unknown: bool,
     pub follows_unknowns: bool,
     pub has_full_machine: bool,
+    pub has_real_tls: bool,
     /// The process of a harness that has made no thread or child, and so has frozen itself.
     pub lone_process: Option<i32>,
+    /// Whether the server took a client's TLS.
     pub plaintext: bool,
     /// The first system call that failed here, where a real machine might have made it.
     pub refused: Option<u32>,
@@ -434,7 +436,7 @@ impl Watch {
                 }
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
-            (Kind::Dialled, _) => self.peers.dialled(id),
+            (Kind::Dialled, _) => self.peers.dialled(id)?,
             (Kind::Refused, _) if id == REFUSED_BY_HOST => {
                 return Err(
                     io::Error::other("this host allows no further thread or process").into()
@@ -469,6 +471,7 @@ impl Watch {
                 self.heard.has_unknown = id as u8 & HAS_UNKNOWN != 0;
                 self.heard.follows_unknowns = id as u8 & FOLLOWS_UNKNOWNS != 0;
                 self.heard.has_full_machine = id as u8 & HAS_FULL_MACHINE != 0;
+                self.heard.has_real_tls = id as u8 & HAS_REAL_TLS != 0;
                 self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
             }
             (Kind::Ready, listener) if trusted => {

@@ -81,6 +81,7 @@ pub const NEEDS_FREE_NAME: u32 = 3;
 pub const HAS_UNKNOWN: u8 = 1;
 pub const FOLLOWS_UNKNOWNS: u8 = 2;
 pub const HAS_FULL_MACHINE: u8 = 4;
+pub const HAS_REAL_TLS: u8 = 128;
 
 /// What a request depends on, of the bytes that it has read outside its objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

@@ -23,8 +23,14 @@ pub fn compile(folder: &Path, arguments: &[&str]) {
 pub static SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
     let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("replay-server");
     let draft = program.with_extension(std::process::id().to_string());
-    let sources =
-        ["main.c", "commands.c", "probe.c", "-I../../../../native/runtime/include", "-lssl"];
+    let sources = [
+        "main.c",
+        "commands.c",
+        "probe.c",
+        "-I../../../../native/runtime/include",
+        "-lssl",
+        "-lcrypto",
+    ];
     let flags = ["-O1", "-pthread", "-o", draft.to_str().unwrap()];
     compile(
         &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/servers"),

@@ -10,3 +10,4 @@ mod mishaps;
 mod readings;
 mod secrets;
 mod servers;
+mod tls;

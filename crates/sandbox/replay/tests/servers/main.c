@@ -175,13 +175,31 @@ static void with_second_port(const char *shape) {
     with_poll(-1);
 }
 
+/* Writes outside a block by a distance that depends on every byte of the handshake. */
+static void show_key(SSL *tls) {
+    unsigned char byte = 0;
+    char command[16];
+    SSL_export_keying_material(tls, &byte, 1, "test", 4, NULL, 0, 0);
+    run_lines(command, snprintf(command, sizeof command, "poke %d", 1 + byte % 16));
+}
+
 static void with_tls(void) {
     SSL_CTX *context = SSL_CTX_new(TLS_server_method());
+    EVP_PKEY *key = EVP_EC_gen("P-256");
+    X509 *certificate = X509_new();
+    X509_gmtime_adj(X509_getm_notBefore(certificate), 0), X509_gmtime_adj(X509_getm_notAfter(certificate), 1);
+    X509_set_pubkey(certificate, key), X509_sign(certificate, key, EVP_sha256());
+    SSL_CTX_use_cert_and_key(context, certificate, key, NULL, 1);
+    if (access("one-curve", F_OK) == 0) SSL_CTX_set1_groups_list(context, "P-384");
+    if (access("no-cipher", F_OK) == 0) SSL_CTX_set_cipher_list(context, "PSK"), SSL_CTX_set_max_proto_version(context, TLS1_2_VERSION);
+    if (access("mutual", F_OK) == 0) SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, NULL);
+    signal(SIGPIPE, SIG_IGN);
     for (long client; (client = accept_client()) >= 0; close((int)client)) {
         char text[256];
         SSL *tls = SSL_new(context);
         SSL_set_fd(tls, (int)client);
         const bool greeted = recv((int)client, text, 1, MSG_PEEK) == 1 && text[0] == 0x16 && SSL_accept(tls) == 1;
+        if (greeted && access("shows-key", F_OK) == 0) show_key(tls);
         for (int size; greeted && (size = SSL_read(tls, text, sizeof text - 1)) > 0; SSL_write(tls, text, size))
             run_lines(text, size);
         SSL_free(tls);
