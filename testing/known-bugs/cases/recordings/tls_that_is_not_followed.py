@@ -2,14 +2,14 @@
 
 Trigger: the server overflows on a line that it reads in one of those ways.
 Control: the same server, with TLS on the socket from the first byte, has its attack signed.
-Expected failure: neither of the others is.
+Before the fix: neither of the others is.
 """
 
 import ssl
 from contextlib import suppress
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 /* Sends what OpenSSL has written, and gives it what the client sends next. */
@@ -47,7 +47,7 @@ def is_signed(name, starts_plain=0, in_memory=0):
     return outcome
 
 
-@open_bug("K7")
+@fixed_bug("sandbox-502")
 def case():
     assert is_signed("control")
     expect(is_signed("upgraded", starts_plain=1), "the attack after STARTTLS is signed")
