@@ -1,6 +1,6 @@
 # An attacker can keep its attack from being signed
 
-Ids: K6. Open.
+Ids: K6. Partly fixed.
 
 **Found by** a review of the journal.
 
@@ -8,6 +8,6 @@ Ids: K6. Open.
 
 **Cause.** The recording and the search are bounded, and the attacker chooses the input.
 
-**Fix.** None was tried. Any bound can be outrun.
+**Fix.** [Closed connections of each kind are spared](../decisions/recorder.md#closed-connections), so ordinary traffic no longer does this. A flood of the attack's own kind still does. Any bound can be outrun.
 
 **Test.** `recordings/pushed_out_of_the_recording.py` in `testing/known-bugs/cases`.

@@ -17,6 +17,13 @@ It also lost a slow attacker's first bytes under load, and had no opening for a 
 When the second list is full, the heaviest connections are forgotten. Each read weighs 4,096 bytes more than its length. By bytes alone, one request of 200 KB would go before fifty
 ordinary clients with 80 KB each. The first event of any kind stands for a connection's opening, so one that is older than the recording has an opening too.
 
+## Closed connections
+
+At 16 MB/s the ring lasts a tenth of a second, so an attack over two connections got no signature on a busy detector. A larger ring buys only seconds.
+
+Most traffic is of a few kinds, and an attack is seldom of those. So a closed connection gets a kind, from its port, its first word and its size. Each kind's latest
+connections, up to 64 of them or 32 KB, stay in the second list, which they may fill to 1 MB. No memory is added but 130 KB of tables. An attack that looks like the commonest request gains nothing.
+
 ## Rules that were not obvious
 
 - **The wrappers are weak, and call the next definition.** A program's own `read` wins, and so does a statically linked OpenSSL, whose connections are then recorded as ciphertext.
@@ -26,5 +33,6 @@ ordinary clients with 80 KB each. The first event of any kind stands for a conne
 - **A peek counts until reads have had all of its bytes**, under TLS and for datagrams too. Until then it stands in for those reads.
 - **A UDP socket that was never bound has no position.** The C library's own such sockets are seen by the sandbox and not by the recorder, so the two would count differently. A replay gives its datagram to every unbound socket, from the loopback address.
 - **Random bytes are recorded only on a thread that has served input, and never inside `SSL_read`**, where they become keys.
+- **The results of `random` and its kin are recorded, and never their seed.** One whole result can give a 32-bit seed away, so each 16 bits have a word of their own, which the minimiser overwrites unless the fault needs it. A replay gives up if the server then uses a seed again, since a liar could make two runs of one sequence differ.
 - **Input that was rewound is withdrawn.** A replay ends at its first fault, so a known exploit would hide a new one. A hook drops its client itself, so that input stays.
 - **Connections and senders are numbered afresh in each transcript**, which therefore says nothing of addresses.

@@ -1004,8 +1004,9 @@ No second reader has checked these.
 | `containers.md` hands in `SHELF 24`, since `SHELF 16` is a short read | Awaiting a second reader |
 | `to_server.md` expects no signature for the saved detection of one byte, hands in a longer one, and then has the server stop the short variant. It no longer shows that a saved detection becomes a transcript | Awaiting a second reader |
 
-## Changes for real TLS
+## Changes for real TLS, and for what is recorded
 
 | Change | Verdict |
 |---|---|
 | `tls_that_is_not_followed.py` must now pass. `recording.rs` expects the note for TLS 1.2. The replay's test server has a certificate, which a real handshake needs | Awaiting a second reader |
+| `pushed_out_of_the_recording.py` now needs a flood of the attack's own kind to fail, and its old trigger is its control. `echoes.c` also reads through `syscall` | Awaiting a second reader |

@@ -53,7 +53,7 @@ void cordon_undo_commit(void);
 /* Comes before a call that may make a process, but runs no handlers of `pthread_atfork`. */
 void cordon_undo_bare_fork(void);
 /* Makes the system call `read` or `readv`, and records what it brings from a connection. */
-long cordon_bare_read(long number, int descriptor, void *target, size_t count);
+long cordon_bare_read(long number, int descriptor, void *target, long c, long d, long e, long f);
 /* Comes before a call that may leave the module. It commits unless the callee logs its stores. */
 void cordon_undo_call(const void *callee);
 /* How many zeroed bytes to add to a block from this site, because it was overrun before a rewind. Or it

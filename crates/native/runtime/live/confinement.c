@@ -92,7 +92,8 @@ long cordon_syscall(long number, long a, long b, long c, long d, long e, long f)
                                           : number == SYS_prctl && (int)a == PR_SET_SECCOMP && b == SECCOMP_MODE_FILTER;
     if (confines && is_filter((const struct sock_fprog *)c)) return install(number, a, b, (const struct sock_fprog *)c);
     if (number == SYS_clone || number == SYS_clone3 || number == SYS_fork) cordon_poll(), cordon_undo_bare_fork();
-    if (number == SYS_read || number == SYS_readv) return cordon_bare_read(number, (int)a, (void *)b, c);
+    if (number == SYS_read || number == SYS_readv || number == SYS_recvfrom || number == SYS_recvmsg || number == SYS_recvmmsg)
+        return cordon_bare_read(number, (int)a, (void *)b, c, d, e, f);
     if (number == SYS_close_range) return cordon_live_close_range(a, b, (int)c);
     if (number == SYS_close && cordon_live_keeps((int)a)) return 0;
     __attribute__((musttail)) return ((any_call *)NEXT(syscall))(number, a, b, c, d, e, f);

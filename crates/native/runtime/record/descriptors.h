@@ -64,6 +64,8 @@ struct descriptor {
     /* The recorder's account of this connection's older input. */
     bool forgotten;
     uint32_t kept_weight;
+    /* What kind of input it has, and the room that this has taken. See spared.c. */
+    uint32_t first_word, input_bytes, input_room;
     /* See tls.c. */
     struct hello hello;
     const void *session;

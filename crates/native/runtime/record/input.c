@@ -1,8 +1,6 @@
 /* Wrappers that record what the program reads, and fail its reads from a connection that was dropped. */
 #include <errno.h>
-#include <stdlib.h>
 #include <string.h>
-#include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -21,12 +19,6 @@ static ssize_t refuse(int descriptor) {
     entry->has_failed = true;
     errno = ECONNRESET;
     return -1;
-}
-
-/* Random bytes matter to a replay only if a request asked for them. A TLS library's make keys. */
-static void note_random(const struct iovec *parts, ssize_t length) {
-    if (cordon_contain_enabled && length > 0 && !cordon_tls_call.is_under_way && (cordon_serving.connection || cordon_record_has_newcomer()))
-        cordon_record(CORDON_RANDOM, -1, parts, length);
 }
 
 void cordon_serve(int descriptor, const struct descriptor *entry) {
@@ -85,7 +77,7 @@ static ssize_t note_result(int descriptor, const struct msghdr *message, int fla
     } else if (flags & MSG_PEEK) {
         if (!(flags & MSG_TRUNC)) note_peek(descriptor, entry, message->msg_iov, length);
     } else if (entry->role == ROLE_RANDOM) {
-        note_random(message->msg_iov, length);
+        cordon_note_random(message->msg_iov, length);
     } else if (is_connection(entry) && capacity && !(flags & MSG_TRUNC)) {
         note_stream(descriptor, entry, message->msg_iov, length);
     }
@@ -148,15 +140,6 @@ WRAPPER ssize_t readv(int descriptor, const struct iovec *parts, int count) {
 WRAP_PREADV2(preadv2)
 WRAP_PREADV2(preadv64v2)
 
-long cordon_bare_read(long number, int descriptor, void *target, size_t count) {
-    const bool is_watched = cordon_contain_enabled && is_connection(cordon_descriptor(descriptor)) && cordon_inode_of(descriptor, S_IFSOCK);
-    if (is_watched && cordon_is_dropped(descriptor)) return refuse(descriptor);
-    const long result = NEXT(syscall)(number, (long)descriptor, target, count);
-    if (!is_watched) return result;
-    if (number == SYS_readv) return note(descriptor, &(struct msghdr){.msg_iov = target, .msg_iovlen = count}, 0, result);
-    return note(descriptor, &(struct msghdr){ONE_BUFFER(target, count)}, 0, result);
-}
-
 WRAPPER ssize_t recv(int descriptor, void *buffer, size_t capacity, int flags) {
     if (cordon_is_dropped(descriptor)) return refuse(descriptor);
     ssize_t result = NEXT(recv)(descriptor, buffer, capacity, flags);
@@ -166,37 +149,72 @@ WRAPPER ssize_t recv(int descriptor, void *buffer, size_t capacity, int flags) {
 /* The kernel gives an address's whole length, even if it wrote less. */
 static socklen_t written(socklen_t room, socklen_t length) { return length < room ? length : room; }
 
-WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flags, __SOCKADDR_ARG sender,
-                         socklen_t *sender_bytes) {
+/* These take the function that makes the call, since a program may have asked for a bare one. */
+static inline ssize_t receive_from(__typeof__(recvfrom) *call, int descriptor, void *buffer, size_t capacity, int flags, __SOCKADDR_ARG sender,
+                                   socklen_t *sender_bytes) {
     if (cordon_is_dropped(descriptor)) return refuse(descriptor);
     socklen_t room = sender.__sockaddr__ && sender_bytes ? *sender_bytes : 0;
-    ssize_t result = NEXT(recvfrom)(descriptor, buffer, capacity, flags, sender, sender_bytes);
+    ssize_t result = call(descriptor, buffer, capacity, flags, sender, sender_bytes);
     struct msghdr message = {sender.__sockaddr__, room ? written(room, *sender_bytes) : 0, ONE_BUFFER(buffer, capacity)};
     return note_with_sender(descriptor, &message, flags, result);
 }
 
-WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
+static inline ssize_t receive_message(__typeof__(recvmsg) *call, int descriptor, struct msghdr *message, int flags) {
     if (cordon_is_dropped(descriptor)) return message->msg_controllen = 0, refuse(descriptor);
-    if (!message) return THEN_POLL(NEXT(recvmsg)(descriptor, message, flags));
+    if (!message) return THEN_POLL(call(descriptor, message, flags));
     socklen_t room = message->msg_namelen;
-    ssize_t result = NEXT(recvmsg)(descriptor, message, flags);
+    ssize_t result = call(descriptor, message, flags);
     struct msghdr received = *message;
     received.msg_namelen = written(room, message->msg_namelen);
     return note_with_sender(descriptor, &received, flags, result);
 }
 
-WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
+static inline int receive_messages(__typeof__(recvmmsg) *call, int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
     if (cordon_is_dropped(descriptor)) return errno = ECONNRESET, -1;
-    if (!messages) return THEN_POLL(NEXT(recvmmsg)(descriptor, messages, count, flags, timeout));
+    if (!messages) return THEN_POLL(call(descriptor, messages, count, flags, timeout));
     socklen_t room = sizeof(struct sockaddr_storage);
     for (unsigned i = 0; i < count; i++) room = written(room, messages[i].msg_hdr.msg_namelen);
-    int result = NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);
+    int result = call(descriptor, messages, count, flags, timeout);
     for (int i = 0; i < result; i++) {
         struct msghdr received = messages[i].msg_hdr;
         received.msg_namelen = written(room, received.msg_namelen);
         note_with_sender(descriptor, &received, flags, messages[i].msg_len);
     }
     return THEN_POLL(result);
+}
+
+WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flags, __SOCKADDR_ARG sender, socklen_t *sender_bytes) {
+    return receive_from(NEXT(recvfrom), descriptor, buffer, capacity, flags, sender, sender_bytes);
+}
+
+WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) { return receive_message(NEXT(recvmsg), descriptor, message, flags); }
+
+WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
+    return receive_messages(NEXT(recvmmsg), descriptor, messages, count, flags, timeout);
+}
+
+/* Unlike the C library's functions, these are no points at which a thread can be cancelled. */
+static ssize_t bare_recvfrom(int descriptor, void *buffer, size_t capacity, int flags, __SOCKADDR_ARG sender, socklen_t *sender_bytes) {
+    return NEXT(syscall)(SYS_recvfrom, descriptor, buffer, capacity, flags, sender.__sockaddr__, sender_bytes);
+}
+
+static ssize_t bare_recvmsg(int descriptor, struct msghdr *message, int flags) { return NEXT(syscall)(SYS_recvmsg, descriptor, message, flags); }
+
+static int bare_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
+    return (int)NEXT(syscall)(SYS_recvmmsg, descriptor, messages, count, flags, timeout);
+}
+
+long cordon_bare_read(long number, int descriptor, void *target, long c, long d, long e, long f) {
+    if (number == SYS_recvfrom) return receive_from(bare_recvfrom, descriptor, target, c, (int)d, (struct sockaddr *)e, (socklen_t *)f);
+    if (number == SYS_recvmsg) return receive_message(bare_recvmsg, descriptor, target, (int)c);
+    if (number == SYS_recvmmsg) return receive_messages(bare_recvmmsg, descriptor, target, c, (int)d, (struct timespec *)e);
+    const struct descriptor *entry = cordon_contain_enabled ? cordon_descriptor(descriptor) : NULL;
+    const bool is_watched = entry && (is_connection(entry) || entry->role == ROLE_DATAGRAM) && cordon_inode_of(descriptor, S_IFSOCK);
+    if (is_watched && cordon_is_dropped(descriptor)) return refuse(descriptor);
+    const long result = NEXT(syscall)(number, (long)descriptor, target, c);
+    if (!is_watched) return result;
+    if (number == SYS_readv) return note(descriptor, &(struct msghdr){.msg_iov = target, .msg_iovlen = c}, 0, result);
+    return note(descriptor, &(struct msghdr){ONE_BUFFER(target, c)}, 0, result);
 }
 
 /* Code that was built with _FORTIFY_SOURCE calls these, and the C library's own would bypass the wrappers. */
@@ -215,42 +233,3 @@ WRAPPER ssize_t __recvfrom_chk(int descriptor, void *buffer, size_t capacity, si
     if (capacity > size) __chk_fail();
     return recvfrom(descriptor, buffer, capacity, flags, sender, sender_bytes);
 }
-
-WRAPPER ssize_t getrandom(void *buffer, size_t capacity, unsigned flags) {
-    ssize_t result = NEXT(getrandom)(buffer, capacity, flags);
-    note_random(&(struct iovec){buffer, capacity}, result);
-    return result;
-}
-
-/* The C library's other sources bypass that wrapper. Only the program's own calls are recorded, because a shared
- * library such as OpenSSL seeds its keys in this way. */
-extern const char __executable_start[], _etext[];
-#define IS_OWN_CALL ((uintptr_t)__builtin_return_address(0) - (uintptr_t)__executable_start < (uintptr_t)(_etext - __executable_start))
-
-WRAPPER int getentropy(void *buffer, size_t length) {
-    int result = NEXT(getentropy)(buffer, length);
-    if (!result && IS_OWN_CALL) note_random(&(struct iovec){buffer, length}, (ssize_t)length);
-    return result;
-}
-
-#if __GLIBC_PREREQ(2, 36)
-WRAPPER void arc4random_buf(void *buffer, size_t length) {
-    NEXT(arc4random_buf)(buffer, length);
-    if (IS_OWN_CALL) note_random(&(struct iovec){buffer, length}, (ssize_t)length);
-}
-
-WRAPPER uint32_t arc4random(void) {
-    uint32_t number = NEXT(arc4random)();
-    if (IS_OWN_CALL) note_random(&(struct iovec){&number, sizeof number}, sizeof number);
-    return number;
-}
-
-WRAPPER uint32_t arc4random_uniform(uint32_t bound) {
-    if (bound < 2 || !IS_OWN_CALL) return NEXT(arc4random_uniform)(bound);
-    /* Without the lowest numbers, each remainder is equally likely. */
-    uint32_t number = NEXT(arc4random)();
-    while (number < -bound % bound) number = NEXT(arc4random)();
-    note_random(&(struct iovec){&number, sizeof number}, sizeof number);
-    return number % bound;
-}
-#endif

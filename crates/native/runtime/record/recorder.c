@@ -1,6 +1,6 @@
 /* Input goes into one of two halves. When that is full the other is emptied, and what it held of
  * connections that are still open moves to a third list. So a quiet connection keeps its whole input,
- * however busy the others are. */
+ * however busy the others are. So do some that have closed, which `spared.c` chooses. */
 #include "recorder.h"
 
 #include <errno.h>
@@ -35,6 +35,11 @@ static __thread uint32_t offender;
 /* The last record of the client that this thread is serving, while that is connected and has no TLS. */
 static __thread struct record last_of_client;
 static uint64_t last_record_ns;
+/* The latest record, and how many numbers have been recorded since any other event. */
+static struct record *latest;
+static unsigned numbers;
+/* How much of the kept input was of closed connections when that was last thinned. */
+static size_t spared_bytes;
 
 static uint64_t now_ns(clockid_t clock) {
     struct timespec time;
@@ -105,25 +110,39 @@ static struct descriptor *whole_connection(const struct record *record) {
     /* Both callers walk a list that has left the processor's cache. */
     __builtin_prefetch((const char *)record + 2048);
     __builtin_prefetch((const char *)record + 2048 + 64);
-    if (is_datagram(record) || record->kind == CORDON_RANDOM) return NULL;
+    if (is_datagram(record) || is_random(record)) return NULL;
     struct descriptor *entry = cordon_descriptor(record->descriptor);
     return is_connection(entry) && entry->connection == record->connection && !entry->forgotten ? entry : NULL;
 }
 
-/* Removes the kept input of closed connections, and of those that weigh more than `weight_max`. It
- * returns the greatest weight that is left. */
+static bool is_spared(const struct record *record) { return !is_datagram(record) && !is_random(record) && cordon_is_spared(record->connection); }
+
+/* Gives up the oldest closed connections, until the others fit their share. Only kept input that counts may be left. */
+static void limit_spared(void) {
+    const struct records *kept = &lists[KEPT];
+    for (size_t offset = 0, bytes; offset < kept->used && spared_bytes > RECORDER_SPARED_BYTES; offset += bytes) {
+        const struct record *record = record_at(kept, offset);
+        bytes = record_bytes(record->length);
+        if (!whole_connection(record)) cordon_stop_sparing(record->connection), spared_bytes -= bytes;
+    }
+}
+
+/* Removes the kept input of closed connections that are not spared, and of open ones that weigh more than `weight_max`.
+ * It returns the greatest weight that is left. */
 static uint32_t thin_kept(uint32_t weight_max) {
     struct records *kept = &lists[KEPT];
     size_t used = 0;
     uint32_t heaviest = 0;
+    spared_bytes = 0;
     for (size_t offset = 0, bytes; offset < kept->used; offset += bytes) {
         struct record *record = record_at(kept, offset);
         bytes = record_bytes(record->length);
         struct descriptor *entry = whole_connection(record);
-        if (!entry || (entry->forgotten = entry->kept_weight > weight_max)) continue;
-        if (entry->kept_weight > heaviest) heaviest = entry->kept_weight;
+        if (entry ? (entry->forgotten = entry->kept_weight > weight_max) : !is_spared(record)) continue;
+        if (entry && entry->kept_weight > heaviest) heaviest = entry->kept_weight;
         if (used != offset) memmove(record_at(kept, used), record, bytes);
         used += bytes;
+        if (!entry) spared_bytes += bytes;
     }
     kept->used = used;
     return heaviest;
@@ -132,14 +151,15 @@ static uint32_t thin_kept(uint32_t weight_max) {
 static void keep(const struct record *record) {
     struct records *kept = &lists[KEPT];
     size_t bytes = record_bytes(record->length);
-    if (!whole_connection(record)) return;
+    if (!whole_connection(record) && !is_spared(record)) return;
     if (kept->used + bytes > RECORDER_KEPT_BYTES) {
         uint32_t heaviest = thin_kept(UINT32_MAX);
+        if (spared_bytes > RECORDER_SPARED_BYTES) limit_spared(), thin_kept(UINT32_MAX);
         while (kept->used > RECORDER_KEPT_BYTES / 8 * 7) heaviest = thin_kept(heaviest - heaviest / 4 - 1);
     }
     struct descriptor *entry = whole_connection(record);
-    if (!entry || (entry->tls && is_handshake(record, entry->hello.time_ns))) return;
-    entry->kept_weight += READ_WEIGHT + record->length;
+    if (entry ? entry->tls && is_handshake(record, entry->hello.time_ns) : !is_spared(record)) return;
+    if (entry) entry->kept_weight += READ_WEIGHT + record->length;
     memcpy(record_at(kept, kept->used), record, bytes);
     kept->used += bytes;
 }
@@ -154,7 +174,7 @@ static struct record *append(size_t payload_bytes) {
         lists[NEWER] = (struct records){emptied.bytes, 0};
     }
     lists[NEWER].used += bytes;
-    return record_at(&lists[NEWER], lists[NEWER].used - bytes);
+    return latest = record_at(&lists[NEWER], lists[NEWER].used - bytes);
 }
 
 /* Records what other processes have read from the client that this one shares with them, and knows by `descriptor`. */
@@ -207,7 +227,7 @@ static uint32_t hash_sender(void) {
 
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length) {
     struct record header = {.kind = kind, .descriptor = descriptor};
-    const struct descriptor *entry = cordon_descriptor(descriptor);
+    struct descriptor *entry = cordon_descriptor(descriptor);
     if (entry) {
         header.connection = is_datagram(&header) ? hash_sender() : entry->connection;
         header.listener = entry->listener;
@@ -232,13 +252,33 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
             *record = header;
             gather((char *)(record + 1), parts, done, header.length);
             cordon_give_input(record);
+            if (kind == CORDON_DATA && entry) cordon_measure_input(entry, record);
             if (is_newcomer && entry && entry->is_late) cordon_give_opening(record);
             done += header.length;
         } while (done < length);
+        if (kind == CORDON_CLOSE && entry) cordon_spare(entry);
+        if (kind != CORDON_RANDOM) __atomic_store_n(&numbers, 0, __ATOMIC_RELAXED);
     }
     unlock();
     errno = saved_errno;
     if (is_newcomer) cordon_record_origin(descriptor);
+}
+
+bool cordon_record_wants_number(void) { return __atomic_load_n(&numbers, __ATOMIC_RELAXED) < CORDON_NUMBERS_MAX; }
+
+/* Some servers draw many numbers for a request, so neighbours share a record, and the first one's time. */
+void cordon_record_number(const void *words, size_t bytes) {
+    if (!lock()) return;
+    if (latest) {
+        struct records *newer = &lists[NEWER];
+        const bool has_room = latest->kind == RECORD_NUMBERS && newer->used + RECORD_BYTES_MIN <= RECORDER_HALF_BYTES;
+        if (!has_room) *append(0) = (struct record){.time_ns = last_record_ns = now_ns(CLOCK_MONOTONIC), .descriptor = -1, .kind = RECORD_NUMBERS};
+        memcpy((char *)(latest + 1) + latest->length, words, bytes);
+        newer->used += record_bytes(latest->length + bytes) - record_bytes(latest->length);
+        latest->length += bytes;
+        __atomic_add_fetch(&numbers, 1, __ATOMIC_RELAXED);
+    }
+    unlock();
 }
 
 bool cordon_record_has_newcomer(void) {

@@ -11,8 +11,9 @@
 enum {
     /* Recent input alternates between two halves. */
     RECORDER_HALF_BYTES = 1 << 20,
-    /* Older input is kept for connections that are still open. */
+    /* Older input is kept for connections that are still open, and in a part of this for some that have closed. */
     RECORDER_KEPT_BYTES = 4 << 20,
+    RECORDER_SPARED_BYTES = 1 << 20,
     /* Longer reads are recorded in pieces. Every datagram fits in one. */
     PAYLOAD_BYTES_MAX = 1 << 16,
     /* No record takes less room, which bounds the number of events in a transcript. */
@@ -27,6 +28,8 @@ enum {
     RECORD_PEEKED_DATAGRAM = 252,
     /* See `cordon_notes.h`. */
     RECORD_NOTE = 251,
+    /* Random bytes that stand for numbers, to which more can be added. */
+    RECORD_NUMBERS = 250,
 };
 
 /* `length` bytes of payload follow. */
@@ -60,6 +63,8 @@ static inline bool is_handshake(const struct record *record, uint64_t hello_ns) 
     return !record->tls && (record->kind == RECORD_PEEKED || (record->kind == CORDON_DATA && record->time_ns >= hello_ns));
 }
 
+static inline bool is_random(const struct record *record) { return record->kind == CORDON_RANDOM || record->kind == RECORD_NUMBERS; }
+
 static inline bool is_datagram(const struct record *record) {
     return record->kind == CORDON_DATAGRAM || record->kind == RECORD_PEEKED_DATAGRAM;
 }
@@ -70,6 +75,9 @@ static inline struct record *record_at(const struct records *records, size_t off
 
 /* Records an event on a descriptor, whose payload is the first `length` bytes of `parts`. */
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
+void cordon_note_random(const struct iovec *parts, ssize_t length);
+bool cordon_record_wants_number(void);
+void cordon_record_number(const void *words, size_t bytes);
 /* These record a connection's notes. */
 void cordon_record_origin(int descriptor);
 void cordon_record_flag(int descriptor, uint8_t kind);
@@ -100,6 +108,13 @@ bool cordon_record_has_newcomer(void);
 void cordon_record_withdraw(int descriptor, uint64_t input_ns);
 /* Says that this thread has finished with the client that it dropped, so a later fault may be anyone's. */
 void cordon_record_wait(void);
+
+/* Follows each record of a connection's input. */
+void cordon_measure_input(struct descriptor *entry, const struct record *record);
+/* May choose this connection, which is ending, as one whose input is kept. Another then loses its place. */
+void cordon_spare(const struct descriptor *entry);
+bool cordon_is_spared(uint32_t connection);
+void cordon_stop_sparing(uint32_t connection);
 
 /* Comes before a fork that runs no handlers of `pthread_atfork`. */
 void cordon_record_fork(void);

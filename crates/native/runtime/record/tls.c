@@ -77,6 +77,8 @@ static struct descriptor *begin_plaintext(const struct tls_library *library, voi
     struct descriptor *entry = cordon_descriptor(descriptor);
     if (!is_connection(entry) || entry->tls) return is_connection(entry) ? entry : NULL;
     entry->tls = true;
+    /* Its kind is that of its plain text. */
+    entry->input_bytes = 0;
     cordon_record_terms(descriptor, library, session);
     return entry;
 }

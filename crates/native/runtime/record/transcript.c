@@ -128,9 +128,9 @@ static void introduce(struct writer *writer, struct name *name, const struct rec
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN && !writer->only) put_drop(writer, record);
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
-    uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
+    uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : is_random(record) ? CORDON_RANDOM : record->kind;
     struct cordon_event event = {.kind = kind, .length = record->length};
-    struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
+    struct name *name = is_random(record) ? NULL : name_of(writer, record);
     const bool is_of_handshake = name && name->terms && (record == name->terms || is_handshake(record, hello_ns_of(name)));
     if (is_of_handshake ? name->has_begun_tls || record->kind == RECORD_PEEKED : name && is_repeated(writer, name, record)) return;
     pause_until(writer, record->time_ns);

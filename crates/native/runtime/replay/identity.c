@@ -146,8 +146,7 @@ void fill_fixed(uint8_t *bytes, size_t size) {
     for (size_t at = 0; at < size; at++) bytes[at] = next_fixed_byte();
 }
 
-/* Gives the transcript's random bytes, and then fixed ones. */
-static void fill_random(uint8_t *bytes, size_t size) {
+void fill_random(uint8_t *bytes, size_t size) {
     start();
     uint64_t taken = __atomic_fetch_add(&world->random_taken, size, __ATOMIC_RELAXED);
     for (size_t at = 0; at < size; at++, taken++)

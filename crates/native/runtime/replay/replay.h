@@ -423,6 +423,8 @@ _Noreturn void abandon_request(void);
 
 /* Gives bytes that look random, and are the same on every host. */
 void fill_fixed(uint8_t *bytes, size_t size);
+/* Gives the transcript's random bytes, and then fixed ones. */
+void fill_random(uint8_t *bytes, size_t size);
 
 /* ---- ids.c */
 

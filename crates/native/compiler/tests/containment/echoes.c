@@ -32,7 +32,10 @@ static void exchange_datagrams(void) {
         struct sockaddr_in sender;
         sendto(i == 1 ? second : first, texts[i], strlen(texts[i]), 0, &address, sizeof address);
         assert(recv(server, buffer, capacity, MSG_PEEK) > 0);
-        assert(recvfrom(server, buffer, capacity, 0, &sender, &(socklen_t){sizeof sender}) > 0);
+        struct mmsghdr message = {{&sender, sizeof sender, &(struct iovec){buffer, capacity}, 1}};
+        if (i == 0) assert(syscall(SYS_recvmmsg, server, &message, 1, 0, NULL) == 1);
+        if (i == 1) assert(recvfrom(server, buffer, capacity, 0, &sender, &(socklen_t){sizeof sender}) > 0);
+        if (i == 2) assert(syscall(SYS_recvmsg, server, &message, 0) > 0);
         if (i == 1) assert(sendto(server, "reply", 5, 0, &sender, sizeof sender) == 5 && read(second, buffer, capacity) == 5);
         usleep(2000);
     }
@@ -47,7 +50,7 @@ static void call_back_end(int listener, const struct sockaddr_in *address) {
     int accepted = accept(listener, NULL, NULL);
     assert(write(dialled, "request", 7) == 7 && write(accepted, "answer", 6) == 6);
     assert(readv(accepted, (struct iovec[]){{buffer, 2}, {buffer + 9, 9}}, 2) == 7);
-    assert(read(dialled, buffer, capacity) == 6);
+    assert(syscall(SYS_recvfrom, dialled, buffer, capacity, 0, NULL, NULL) == 6);
     /* The runtime does not see this close, and must not take the file that gets the number for a client. */
     syscall(SYS_close, accepted);
     assert(open("/dev/zero", O_RDONLY) == accepted && read(accepted, buffer, capacity) > 0);

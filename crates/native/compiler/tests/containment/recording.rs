@@ -67,6 +67,21 @@ fn other_traffic_does_not_push_out_a_quiet_connection() {
 }
 
 #[test]
+fn other_traffic_does_not_push_out_a_closed_connection_of_a_rare_kind() {
+    let server = Server::ledger("threads");
+    server.connect().ask("add ok");
+    let filler = |length| format!("{} ok", "x".repeat(length));
+    let mut busy = server.connect();
+    for turn in 0..3000 {
+        assert_eq!(server.connect().ask(&filler(100 + turn)), "ok");
+        assert_eq!(busy.ask(&filler(4000)), "ok");
+    }
+    let transcript = server.connect().transcript();
+    assert_eq!(inputs(&transcript)[0], "add ok\n");
+    assert!(transcript.encode().len() < 6 << 20);
+}
+
+#[test]
 fn a_forked_worker_records_its_own_client() {
     let server = Server::ledger("forks");
     server.connect().ask("add ok");

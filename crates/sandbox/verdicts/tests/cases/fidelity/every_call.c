@@ -123,6 +123,7 @@ static void run_case(int line) {
     FOLLOWS(IN_CHILD(OK(CALL(sched_setscheduler, 0, SCHED_BATCH, &(int){0})), IS(CALL(sched_getscheduler, 0), SCHED_BATCH), OK(CALL(sched_setparam, 0, &(int){0})), OK(CALL(sched_getparam, 0, &n)), IS(n, 0), OK(CALL(ioprio_set, 1, 0, 0)), OK(CALL(ioprio_get, 1, 0))))
     FOLLOWS(memory = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), OK(CALL(mlock, memory, 1L)), OK(CALL(mincore, memory, 1L, out)), IS(*out & 1, 1), OK(CALL(munlock, memory, 1L)), OK(CALL(mlock2, memory, 1L)), OK(CALL(munlockall)), NO(CALL(mlockall, 0), EINVAL))
     FOLLOWS(IS(CALL(getrandom, out, 9L), 9), IS(getrandom(out, 99, GRND_NONBLOCK), 99), CHECK(memcmp(out, out + 40, 40)))
+    FOLLOWS(srand(1), IS(rand(), 1804289383), srandom(1), IS(random(), 1804289383), srand48(1), IS(lrand48(), 89400484))
     FOLLOWS(NO(CALL(seccomp, SECCOMP_SET_MODE_FILTER, 0, 0L), EFAULT), NO(CALL(seccomp, SECCOMP_SET_MODE_STRICT, 1, 0L), EINVAL), NO(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, 0L), EFAULT))
     FOLLOWS(IN_CHILD(struct rlimit x; OK(CALL(setrlimit, RLIMIT_CORE, &(struct rlimit){0})), OK(CALL(getrlimit, RLIMIT_CORE, &x)), IS(x.rlim_max, 0), NO(CALL(prlimit64, 0, 99, 0L, &x), EINVAL), OK(CALL(prctl, PR_SET_NO_NEW_PRIVS, 1L)), NO(CALL(prctl, -1), EINVAL)))
     FOLLOWS(memory = (char *)CALL(mmap, 0L, 4096L, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0L), *memory = 'x', pread(file, out, 1, 0), IS(*out, 'x'), NO(CALL(mmap, 0L, 4096L, PROT_WRITE, MAP_SHARED, open("a", 0), 0L), EACCES))
