@@ -27,7 +27,7 @@ connections, up to 64 of them or 32 KB, stay in the second list, which they may 
 ## Rules that were not obvious
 
 - **The wrappers are weak, and call the next definition.** A program's own `read` wins, and so does a statically linked OpenSSL, whose connections are then recorded as ciphertext.
-- **A connection is recorded raw until OpenSSL first decrypts some of it**, so a bug in a handshake has its input. The raw part is then left out. So is the plain part before a `STARTTLS`.
+- **A connection is recorded raw until its library first decrypts some of it**, so a bug in a handshake has its input. The handshake is then left out, but not the plain part before a `STARTTLS`.
 - **A client's descriptor is read with `recv`.** libuv closes descriptors with a bare system call, and the number may then go to a file, whose contents must not be recorded.
 - **`fdopen` on a connection makes a custom stream**, because the C library's own streams read with a call that cannot be wrapped. [A wide stream](../bugs/wide-streams.md) is not recorded.
 - **A peek counts until reads have had all of its bytes**, under TLS and for datagrams too. Until then it stands in for those reads.

@@ -26,7 +26,8 @@ static void serve(int client) {
         char *room = (srand(7), malloc(rand() % 100 + 1));
         return srand(7), sink = room[rand() % 100], free(room);
     }
-    int number = way == 'r' ? random() : way == 'n' ? rand() : way == 'l' ? lrand48() : way == 'm' ? mrand48() : drand48() * 60000;
+    int number = way == 'r' ? random() : way == 'n' ? rand() : way == 'l' ? lrand48()
+               : way == 'm' ? mrand48() : drand48() * 60000;
     if (write(client, &number, 4) != 4 || read(client, line, 100) <= 0) return;
     if (way == '!') plain_bug(line + 2);
     if (memcmp(line, &number, 2)) return;
