@@ -97,11 +97,12 @@ fn an_attack_on_a_packed_server_is_timed_until_all_are_armed_and_every_wrong_ans
     let times = times.map(|it| phases[it]["ms"].as_f64().unwrap());
     assert!(times.is_sorted(), "{phases}");
 
-    for (folder, request) in
-        [("legit", format!("PUT key {:40}.\n", "a")), ("attack/long-value", "BANNER\n".into())]
-    {
-        fs::write(depot.join(folder).join("000"), request).unwrap();
+    let attack = fs::read(depot.join("attack/long-value/00")).unwrap();
+    for folder in ["legit", "attack/long-value"].map(|it| depot.join(it)) {
+        fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+        fs::write(folder.join("attack"), &attack).unwrap();
     }
+    fs::write(depot.join("attack/long-value/harmless"), "BANNER\n").unwrap();
     assert_eq!(run().status.code(), Some(1));
     let servers = &common::json(&dir.path().join("out/result.json"))["servers"];
     assert!(servers["legit"]["blocked"].as_u64() > Some(0), "{servers}");
