@@ -34,8 +34,10 @@ def stand_by(server: Guarded, over: threading.Event) -> Counter[str]:
 def own_signature(detector: Guarded, others: list[Guarded]) -> Callable[[], float | None]:
     """Returns a function that says when every other server had a signature for a later attack, if they have one yet.
 
-    An earlier attack may have tripped several faults, whose signatures are still on their way.
+    An earlier attack may have tripped several faults, whose signatures are still on their way, and so may the variants
+    that other servers have reported. So the signature must be one that the detector has submitted since.
     """
+    since_us = time.time() * 1e6
     earlier = {name for server in [detector, *others] for name in server.faults()}
     told, before, armed_at = len(detector.faults()), set().union(*(it.armed() for it in others)), dict[str, float]()
 
@@ -44,8 +46,8 @@ def own_signature(detector: Guarded, others: list[Guarded]) -> Callable[[], floa
             now = time.monotonic()
             for name in set.intersection(*(it.armed() for it in others)) - before:
                 armed_at.setdefault(name, now)
-        own = (at for name, at in armed_at.items() if name not in earlier or name in detector.faults()[told:])
-        return min(own, default=None)
+        new = {name for name in armed_at if name not in earlier or name in detector.faults()[told:]}
+        return min((armed_at[name] for name in new and new & detector.submitted(since_us)), default=None)
 
     return when
 

@@ -15,7 +15,7 @@ from contextlib import suppress
 from functools import cached_property
 from itertools import islice
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import clients
 import driver
@@ -171,6 +171,14 @@ class Guarded(Server):
         known += driver.call(self.api, "/v1/guarded")[1]["bugs"]
         names = {it["bug"][:SHORT_NAME_DIGITS] for it in known}
         return names if self.signatures() >= len(names) else set()
+
+    def submitted(self, since_us: float) -> set[str]:
+        """The short names of the logged signatures for which its host has submitted evidence since then."""
+        entries: list[dict[str, Any]] = []
+        while page := driver.call(self.api, f"/v1/log?from={len(entries) + 1}")[1]["entries"]:
+            entries += page
+        own = (it for it in entries if it.get("timeline", {}).get("detected", 0) >= since_us)
+        return {it["bug"][:SHORT_NAME_DIGITS] for it in own}
 
     def faults(self) -> list[str]:
         """The short name of each fault that the server has told its host about, other than short reads."""

@@ -37,11 +37,11 @@ class Variants(unittest.TestCase):
 class Signatures(unittest.TestCase):
     def test_a_late_signature_for_an_earlier_attack_is_not_taken_for_the_next_ones(self) -> None:
         faults, armed = ["first", "late", "shared"], [{"first"}, {"first"}]
-        detector: Any = SimpleNamespace(faults=lambda: faults)
+        detector: Any = SimpleNamespace(faults=lambda: faults, submitted=lambda _: {"late", "own", "shared"})
         others: Any = [SimpleNamespace(faults=list, armed=it.copy, signatures=it.__len__) for it in armed]
         when = outbreak.own_signature(detector, others)
         for names in armed:
-            names.add("late")
+            names.update(["late", "reported by another server"])
         armed[0].add("own")
         self.assertIsNone(when())
         armed[1].add("own")
