@@ -326,7 +326,7 @@ impl<'a> Outbreak<'a> {
         }
         let report =
             facts.reports.get(&(self.id, self.first_reporter())).filter(|_| self.is_real());
-        for &(stage, at) in report.into_iter().flatten() {
+        for (stage, at) in ["reported", "recorded"].into_iter().zip(report.into_iter().flatten()) {
             // An earlier time is of another report, and a server may report again while it waits.
             let evidence_ms = reached.get("detected").map_or(f64::MAX, |times: &Vec<_>| times[0]);
             let ms =
