@@ -676,6 +676,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-424 | [A lost signature that followed an `allow` cannot be imported on a build that renames its bug](lost-signature-of-a-renamed-bug.md) |
 | tools-425 | [The steps for leaving 0.2.0 had the old program pack each service](old-program-builds-the-upgrade.md) |
 | tools-427 | [An import misses a build that is enrolled while it runs](upgraded-during-an-import.md) |
+| tools-480 | [A command of several steps undid what another operator had done in between](step-undoes-another-operator.md) |
+| tools-481 | [An unreproduced bug had two names, and `explain` took neither](unreproduced-has-two-names.md) |
 | tools-440 | [`cordon allow` refuses the name that an upgrade has printed](allow-by-a-new-name.md) |
 | tools-441 | [A second import does not enforce a bug that the first left out](left-out-bug-passes-for-new.md) |
 | tools-442 | [An earlier export signs an allowed bug that the fleet lacked at first](allowed-bug-that-the-build-lacks.md) |

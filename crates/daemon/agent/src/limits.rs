@@ -443,6 +443,9 @@ pub const EVENT_LINES_WAITING_MAX: usize = 1024;
 /// How many earlier agents' counts a host keeps for its operators. The oldest are dropped.
 pub const EARLIER_TALLIES_MAX: usize = 8;
 
+/// Once a host counts this many bugs, it counts further faults that no replay reproduces by their site alone.
+pub const UNPROVED_TALLIES_MAX: usize = 4096;
+
 /// A longer file of those counts is taken to be damaged.
 pub const TALLIES_FILE_BYTES_MAX: u64 = 32 << 20;
 

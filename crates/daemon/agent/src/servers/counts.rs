@@ -241,8 +241,10 @@ pub(super) fn show_unreproduced(
     why: &str,
 ) {
     agent.metrics.on_server_fault(agent.label(&group.service), "unreproduced", 1);
-    // The tallies are kept by site, and only for the builds' own, so that a server cannot invent any number.
-    let name = BugName { object: SiteKey::NONE, ..fault.name };
+    // A server could invent any number of names. So only the builds' own sites are counted, and past a limit only by site.
+    let has_room =
+        signature_of(agent, group, fault.name).is_some_and(|it| agent.event_log.has_room_for(it));
+    let name = if has_room { fault.name } else { BugName { object: SiteKey::NONE, ..fault.name } };
     if build_with(agent, (group, program), name).is_some()
         && let Some(signature) = signature_of(agent, group, name)
     {
@@ -253,7 +255,7 @@ pub(super) fn show_unreproduced(
     }
     let count = Count { fault, outcome: Outcome::Undecided, times: 1, client: None };
     let message = format!("cannot reproduce a server's fault, so it gets no signature: {why}");
-    write_line(agent, (group, program), ("unreproduced", &message), fault.name, &count);
+    write_line(agent, (group, program), ("unreproduced", &message), name, &count);
 }
 
 fn signature_of(agent: &Agent, group: &Group, name: BugName) -> Option<Signature> {

@@ -10,6 +10,8 @@ use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered};
 use crate::limits;
 
+const SHORT_NAME_DIGITS: usize = 12;
+
 /// What a name refers to. An entry that was named by its index need not be a signature, or exist.
 pub(crate) enum FoundSignature {
     Entry(LogIndex),
@@ -31,14 +33,30 @@ impl FoundSignature {
 /// `name` is an entry's index, or a bug as `cordon status` or `cordon log` shows it. Bugs of two
 /// services can have the same name, so it may also be `SERVICE/BUG`.
 pub(crate) fn find_signature(session: &mut Session, name: &str) -> Result<FoundSignature> {
+    try_find_signature(session, name)?.with_context(|| not_found(name))
+}
+
+pub(crate) fn not_found(name: &str) -> String {
+    format!("`{name}` is neither an entry's index nor a bug that `cordon status` shows")
+}
+
+/// Whether `name`, which is `BUG` or `SERVICE/BUG`, fits `signature`.
+pub(crate) fn is_name_of(session: &Session, name: &str, signature: Signature) -> bool {
+    let (wanted, bug) = name.rsplit_once('/').map_or((None, name), |(of, bug)| (Some(of), bug));
+    signature.short_name() == bug
+        && wanted.is_none_or(|it| session.history().service_name(signature.build) == Some(it))
+}
+
+pub(crate) fn try_find_signature(
+    session: &mut Session,
+    name: &str,
+) -> Result<Option<FoundSignature>> {
     if resolve(session, name)?.is_none() {
         // The signature may have moved from the certificate to a new block, just after the log was
         // fetched and before the certificate was.
         session.catch_up_or_fail(limits::READ_TIMEOUT)?;
     }
-    resolve(session, name)?.with_context(|| {
-        format!("`{name}` is neither an entry's index nor a bug that `cordon status` shows")
-    })
+    resolve(session, name)
 }
 
 /// Looks `name` up in what the session has now. It fails if the name fits several services.
@@ -46,12 +64,10 @@ pub(crate) fn find_signature(session: &mut Session, name: &str) -> Result<FoundS
 /// A bug can have the same name on several builds of one service. The name then means the signature
 /// on the newest build.
 fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
-    let (wanted, bug) = name.rsplit_once('/').map_or((None, name), |(of, bug)| (Some(of), bug));
+    let bug = name.rsplit('/').next().unwrap_or(name);
     let services = session.chain().services();
     let service = |it: Signature| session.history().service_name(it.build);
-    let is_named = |&it: &Signature| {
-        it.short_name() == bug && wanted.is_none_or(|wanted| service(it) == Some(wanted))
-    };
+    let is_named = |&it: &Signature| is_name_of(session, name, it);
     let logged: Vec<_> = services.ever_ordered().filter(is_named).collect();
     // A name that only an upgrade or a bar has given is in no signature's entry.
     let ruled = services.iter().flat_map(|(_, it)| {
@@ -81,7 +97,9 @@ fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
     let is_active = |build| services.iter().any(|(_, service)| service.active == build);
     // Of several equal keys, `max_by_key` returns the last, which is the newest.
     let found = oldest_first.max_by_key(|&(build, _)| is_active(build)).map(|(_, found)| found);
-    Ok(found.or_else(|| name.parse().ok().map(LogIndex).map(FoundSignature::Entry)))
+    // A bug's name can be all digits, and no log has as many entries as that would mean.
+    let index = name.parse().ok().filter(|_| name.len() != SHORT_NAME_DIGITS);
+    Ok(found.or(index.map(LogIndex).map(FoundSignature::Entry)))
 }
 
 /// Returns the entry of the signature that `name` names. If the signature is not in the log yet,

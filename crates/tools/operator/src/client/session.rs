@@ -3,6 +3,7 @@
 //! Everything runs on the caller's thread, so the log advances only while the caller is in
 //! [`Session::receive`]. `catch_up.rs` and `survey.rs` add the two ways to query many hosts.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -48,6 +49,10 @@ pub struct Session {
     pub(super) members_date: Option<(Time, Instant)>,
     /// The members whose clocks differ from that time, and what each said at that instant.
     pub(super) other_dates: Vec<(HostId, Time)>,
+    /// The log's last entry when the commands that are being given were planned.
+    pub(crate) planned_at: Option<LogIndex>,
+    /// The commands that this session has given.
+    pub(crate) own_entries: BTreeSet<LogIndex>,
 }
 
 impl Session {
@@ -101,6 +106,8 @@ impl Session {
             reached: Reached::Nobody,
             members_date: None,
             other_dates: Vec::new(),
+            planned_at: None,
+            own_entries: BTreeSet::new(),
         };
         session.find_own_number();
         Ok(session)

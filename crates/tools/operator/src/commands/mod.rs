@@ -15,6 +15,7 @@ pub mod observe;
 pub mod observers;
 pub mod operators;
 pub mod outcome;
+mod planning;
 mod removal;
 pub mod report;
 pub mod retirement;

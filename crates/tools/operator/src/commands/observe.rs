@@ -11,6 +11,7 @@ use crate::client::session::Session;
 use crate::commands::builds::standing::Standing;
 use crate::commands::hosts::find_host;
 use crate::commands::observers::describe;
+use crate::commands::planning::replan;
 use crate::commands::submit::{AwaitsApproval, submit_command};
 
 #[derive(clap::Args)]
@@ -63,12 +64,17 @@ impl Observe {
                 return Standing::Observed(observers).give(session, entry, saved);
             }
             None if self.new => {
-                while let Some(pin) = pin_earlier(session.chain(), &service, &observers) {
-                    let entry = submit_command(session, pin)
-                        .map_err(|it| AwaitsApproval::as_part(it, "the new signatures"))?;
-                    saved(session, entry)?;
-                }
-                Command::ObserveNew { service, observers }
+                return replan(session, |session| {
+                    while let Some(pin) = pin_earlier(session.chain(), &service, &observers) {
+                        let entry = submit_command(session, pin)
+                            .map_err(|it| AwaitsApproval::as_part(it, "the new signatures"))?;
+                        saved(session, entry)?;
+                    }
+                    let (service, observers) = (service.clone(), observers.clone());
+                    let entry =
+                        submit_command(session, Command::ObserveNew { service, observers })?;
+                    saved(session, entry)
+                });
             }
             None => Command::Observe { service, only: !observers.is_nobody() },
         };

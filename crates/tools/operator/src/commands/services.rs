@@ -20,6 +20,7 @@ use crate::commands::builds::hold::Hold;
 use crate::commands::builds::observing::Observing;
 use crate::commands::builds::receipts::{self, Receipt};
 use crate::commands::builds::{NativeBuild, left_out, lost_changes, lost_end, on_retired_engine};
+use crate::commands::planning::replan;
 use crate::commands::report::{Consent, EarlierExports, Report};
 use crate::commands::submit::{AwaitsApproval, submit_with_module};
 use crate::founding::roster::build_service;
@@ -97,8 +98,16 @@ pub(crate) fn import(
     export: Export,
     earlier: &EarlierExports,
 ) -> Result<Imported> {
-    let earlier = earlier.open()?;
-    let (export, here) = (export.open()?, session.chain().shared_services());
+    let (export, earlier) = (export.open()?, earlier.open()?);
+    replan(session, |session| import_once(session, &export, &earlier))
+}
+
+fn import_once(
+    session: &mut Session,
+    export: &OpenExport,
+    earlier: &[OpenExport],
+) -> Result<Imported> {
+    let here = session.chain().shared_services();
     let not_restored = lost_changes::restore(session, &export.history)?;
     let mut services = Vec::new();
     for (name, _) in here.iter() {
@@ -110,7 +119,7 @@ pub(crate) fn import(
         services.push((name, then));
     }
     let lost_end::Missed { entries: missed, observers: partly_observed } =
-        lost_end::give_again(session, &export, &earlier)?;
+        lost_end::give_again(session, export, earlier)?;
     let is_given_whole = missed.is_empty() && partly_observed.is_empty();
     let not_enrolled = left_out::services(session.history(), &export.history);
     let doubtful = missed.len() + partly_observed.len() + not_restored.len() + not_enrolled.len();
@@ -131,7 +140,7 @@ pub(crate) fn import(
         observing.begin(session)?;
         let mut builds = Vec::from_iter(here.enrolled(name).map(|it| it.0));
         let reports = loop {
-            let reports = import_to(session, &builds, (&export, &earlier), &observing)?;
+            let reports = import_to(session, &builds, (export, earlier), &observing)?;
             // An upgrade that is saved after this finds all of the import in the log. An earlier one may not have.
             session.catch_up_or_fail(limits::COMMAND_TIMEOUT)?;
             session.ensure_current()?;
@@ -143,7 +152,7 @@ pub(crate) fn import(
         };
         Hold::Import.end(session, name)?;
         let fixed = imported
-            .add(reports, |it| lost_end::is_signed_here(&export, it, session.chain().services()));
+            .add(reports, |it| lost_end::is_signed_here(export, it, session.chain().services()));
         if observing.is_partial() {
             imported.doubtful += 1;
             imported.partly_observed.push(name.into());

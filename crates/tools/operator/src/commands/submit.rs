@@ -24,6 +24,7 @@ use crate::client::session::Session;
 use crate::client::versions::ensure_hosts_read;
 use crate::commands::approvers::{Approvers, names};
 use crate::commands::outcome::{CommandId, Expired};
+use crate::commands::planning::ensure_plan_holds;
 use crate::file::Format;
 use crate::limits;
 use crate::output::quoted;
@@ -163,7 +164,8 @@ pub fn submit_command(session: &mut Session, command: Command) -> Result<LogInde
 }
 
 /// Like [`submit_command`], for an enrolment: members fetch `module` from this session. If another
-/// operator's command comes first, this one is made again, unless that changed what it acts on.
+/// operator's command comes first, this one is made again, unless that changed what it acts on or the plan
+/// that it is a step of.
 pub(crate) fn submit_with_module(
     session: &mut Session,
     command: Command,
@@ -200,6 +202,7 @@ pub(super) fn submit(
             acts_on(session) == subject,
             "what this command acts on has just been changed; see `cordon log`"
         );
+        ensure_plan_holds(session, &command)?;
         if session.chain().serial() != serial {
             continue;
         }
@@ -298,7 +301,9 @@ fn submit_sealed(
             .poll_log_with(|session, from, message| serve_module(session, from, &message, module));
     }
     session.save_peers();
-    Ok(id.entry(session))
+    let entry = id.entry(session);
+    session.own_entries.extend(entry);
+    Ok(entry)
 }
 
 /// Answers a member's request for a chunk of the module that is being enrolled, or for their hashes.

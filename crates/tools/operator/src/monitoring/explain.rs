@@ -5,19 +5,20 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cordon_ledger::{HostId, LogIndex};
 use cordon_sandbox::{BugId, Fault, Program};
 use serde::Serialize;
 
 use crate::client::evidence::{fetch_candidates, load_program};
-use crate::client::lookup::{FoundSignature, find_signature};
+use crate::client::lookup::{FoundSignature, not_found, try_find_signature};
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
 use crate::monitoring::attacks::{Attack, AttackId};
 use crate::monitoring::decided::Decided;
 use crate::monitoring::log::{EntryRow, entry_row};
+use crate::monitoring::unreproduced::Unsigned;
 
 #[derive(Default, Serialize)]
 pub(crate) struct Explanation {
@@ -29,6 +30,9 @@ pub(crate) struct Explanation {
     unordered: Vec<Explained<Unordered>>,
     /// The request's faults that the log has no signature for.
     uncertified: Vec<Fault>,
+    /// For a bug with no signature, what hosts say that they have seen of it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unsigned: Vec<Unsigned>,
 }
 
 /// An entry or an unordered signature, with what its evidence shows.
@@ -58,13 +62,22 @@ pub(crate) fn explain_attack(session: &mut Session, id: AttackId) -> Result<Expl
 }
 
 pub(crate) fn explain_entry(session: &mut Session, name: &str) -> Result<Explanation> {
-    let (entries, unordered) = match find_signature(session, name)? {
+    let Some(found) = try_find_signature(session, name)? else {
+        let unsigned = Unsigned::find(session, name);
+        ensure!(
+            !unsigned.is_empty(),
+            "{}, and no host has counted it since its agent started",
+            not_found(name)
+        );
+        return Ok(Explanation { unsigned, ..Explanation::default() });
+    };
+    let (entries, unordered) = match found {
         FoundSignature::Entry(index) => (vec![explained_entry(session, index)?], Vec::new()),
         FoundSignature::Unordered(found) => {
             (Vec::new(), vec![explained_unordered(session, found)?])
         }
     };
-    Ok(Explanation { verdict: None, entries, unordered, uncertified: Vec::new() })
+    Ok(Explanation { entries, unordered, ..Explanation::default() })
 }
 
 fn explained_unordered(session: &mut Session, row: Unordered) -> Result<Explained<Unordered>> {
@@ -151,7 +164,7 @@ pub(crate) fn explain_request(
         (false, false) if unchecked || suspects.is_none() => "unchecked",
         (false, false) => "allow",
     });
-    Ok(Explanation { verdict, entries, unordered, uncertified: faults })
+    Ok(Explanation { verdict, entries, unordered, uncertified: faults, unsigned: Vec::new() })
 }
 
 fn explained_entry(session: &mut Session, index: LogIndex) -> Result<Explained<EntryRow>> {
@@ -220,6 +233,7 @@ impl fmt::Display for Explanation {
             writeln!(f, "  reporters  {}", names.all(reporters))?;
             writeln!(f, "  signers    {}", names.all(&row.signers))?;
         }
+        self.unsigned.iter().try_for_each(|it| it.fmt(f))?;
         self.uncertified.iter().try_for_each(|fault| {
             writeln!(f, "{}: {fault}", if fault.tolerated { "tolerated" } else { "no signature" })
         })

@@ -27,7 +27,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_ledger::{
-    Build, BuildId, Command, Digest, Lifted, MOVED_BUGS_MAX, Module, Moved, Signature,
+    Build, BuildId, Command, Digest, Lifted, LogIndex, MOVED_BUGS_MAX, Module, Moved, Signature,
 };
 use cordon_sandbox::Program;
 
@@ -37,6 +37,7 @@ use crate::client::history::History;
 use crate::client::session::Session;
 use crate::client::versions::has_only_new_hosts;
 use crate::commands::exploits;
+use crate::commands::planning::replan;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
@@ -98,15 +99,46 @@ impl NativeBuild {
     ) -> Result<Report> {
         self.follow_bars(session, consent)?;
         let name = self.module.name.clone();
-        if session.chain().services().get(&name).is_none() {
-            let enrolment = self.enrolment(session)?;
-            submit_with_module(session, enrolment, self.bytes.clone())?;
-            self.is_spreading = true;
-        }
-        let (before, observing) = (newest(session, &name)?, self.left_to_observe(session));
+        replan(session, |session| {
+            if session.chain().services().get(&name).is_none() {
+                let enrolment = self.enrolment(session)?;
+                submit_with_module(session, enrolment, self.bytes.clone())?;
+                self.is_spreading = true;
+            }
+            Ok(())
+        })?;
+        let (before, began) = (newest(session, &name)?, session.chain().last().0);
+        replan(session, |session| {
+            ensure!(!self.was_retired_after(session.history(), began), OVERTAKEN);
+            self.make_newest(session, before, consent, command)
+        })
+    }
+
+    fn was_retired_after(&self, log: &History, entry: LogIndex) -> bool {
+        let is_own = |&it: &BuildId| {
+            log.chain.services().build(it).is_some_and(|it| it.module == self.module)
+        };
+        log.commands().filter(|it| it.0 > entry).any(|it| match it.1 {
+            Command::Retire { service } => *service == self.module.name,
+            Command::RetireBuilds(builds) => builds.iter().any(is_own),
+            _ => false,
+        })
+    }
+
+    /// The service is enrolled, and its newest build was `before` when the operator gave the command.
+    fn make_newest(
+        &mut self,
+        session: &mut Session,
+        before: BuildId,
+        consent: &Consent,
+        command: &str,
+    ) -> Result<Report> {
+        let (name, observing) = (self.module.name.clone(), self.left_to_observe(session));
+        let first = newest(session, &name)?;
+        ensure!(first == before || self.id(session).ok() == Some(first), OVERTAKEN);
         observing.begin(session)?;
         let retired = on_retired_engine(session, &name)?;
-        while self.id(session).ok() != Some(before) {
+        while self.id(session).ok() != Some(first) {
             let plan = self.plan(session, None)?;
             plan.report.ensure_consent(consent, command, STOPPED)?;
             self.is_spreading = true;

@@ -18,6 +18,7 @@ use crate::client::evidence::{load_program, read_module};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::exploits;
+use crate::commands::planning::replan;
 use crate::commands::submit::{submit_command, submit_with_module};
 
 /// Where an operator wants a bug to stand.
@@ -98,6 +99,15 @@ impl Standing {
     /// Gives only the commands that the bug of these `entries` still lacks. Their own come first, since a
     /// revocation is urgent and replays take time.
     pub fn spread(
+        &self,
+        session: &mut Session,
+        entries: &BTreeSet<LogIndex>,
+        mut saved: impl FnMut(&Session, LogIndex) -> Result<()>,
+    ) -> Result<()> {
+        replan(session, |session| self.spread_once(session, entries, &mut saved))
+    }
+
+    fn spread_once(
         &self,
         session: &mut Session,
         entries: &BTreeSet<LogIndex>,
