@@ -7,6 +7,7 @@ import signal
 from rig.program import WORK, cordon, summary, wait_for
 from rig.servers import MAIN, Server
 from rig.services import COMMANDS
+from rig.verdict import say
 
 BUGS = "ABCD"
 FUNCTION = """__attribute__((noinline)) static void %(function)s(const char *text) {
@@ -78,14 +79,47 @@ def sign_twins(fleet, bug):
     return sign(fleet, overrun(bug))
 
 
-def with_approvals(fleet, *words):
+def approving(fleet, *words):
     """Gives a command as the guide says: the other operator approves each draft, and a long command is run again."""
     done, by = fleet.attempt(*words), "operator"
     while draft := re.search(r"cordon approve ([^-\s`][^`]*)`", done.stderr):
         by = "bob" if by == "operator" else "operator"
-        exports = words[words.index("--imported") :] if "--imported" in words else ()
+        exports = [it for at, word in enumerate(words) if word == "--imported" for it in words[at : at + 2]]
         done = fleet.attempt("approve", *shlex.split(draft[1]), *exports, by=by)
         if done.returncode == 0 and words[0] in ("import", "enrol", "upgrade"):
             done, by = fleet.attempt(*words), "operator"
+    return done
+
+
+def with_approvals(fleet, *words):
+    """The same, for a command that must succeed."""
+    done = approving(fleet, *words)
     assert done.returncode == 0, f"cordon {words}: {summary(done)}\n{fleet.command('log')}"
     fleet.settle()
+
+
+def printed_commands(done):
+    """The commands for each conflict that an import has printed, without `cordon` and `--config`."""
+    lines = re.findall(r"^conflict: .*\n  (.*)", done.stdout, re.MULTILINE)
+    return [[shlex.split(command)[1:-2] for command in line.split(" && ")] for line in lines]
+
+
+def conflicts(fleet, *words):
+    """Imports an export, which must fail for its conflicts and nothing else, or succeed. Returns their commands."""
+    done = approving(fleet, "import", *words)
+    found = printed_commands(done)
+    assert done.returncode == bool(found) and "not imported whole" not in done.stderr, summary(done)
+    fleet.settle()
+    return found
+
+
+def follow(fleet, *words):
+    """Imports an export, and gives every command that this prints. The fleet must then agree with the export."""
+    for _ in range(3):
+        found = conflicts(fleet, *words)
+        if not found:
+            return
+        for command in (it for commands in found for it in commands):
+            say(*command)
+            conflicts(fleet, *command[1:]) if command[0] == "import" else with_approvals(fleet, *command)
+    assert not conflicts(fleet, *words), fleet.command("log")

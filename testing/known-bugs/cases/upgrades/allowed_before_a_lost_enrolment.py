@@ -12,13 +12,13 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import follow, sign, with_approvals
 
 
 def standing(fleet, *exports):
     """Whether bug 1 is blocked after these imports, and whether bug 2 is revoked."""
     for export in exports:
-        with_approvals(fleet, "import", export)
+        follow(fleet, export)
     host = fleet.split()[1][0]
     return host.verdict(bug(1))["verdict"] == "block", host.detect(bug(2))[1].get("status") == "revoked"
 

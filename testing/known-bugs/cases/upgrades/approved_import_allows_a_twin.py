@@ -8,7 +8,7 @@ Before the fix: the approval of one `allow` spreads to the twin, whose revocatio
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.verdict import expect, fixed_bug
-from rig.versions import BUGS, app, overrun, sign, sign_twins, with_approvals
+from rig.versions import BUGS, app, follow, overrun, sign, sign_twins, with_approvals
 
 
 @fixed_bug("tools-413")
@@ -26,7 +26,7 @@ def case():
     fleet = FoundedFleet(hosts=7, service=lost.service)
     fleet.add_bob()
     for export in "earlier", "later":
-        with_approvals(fleet, "import", export)
+        follow(fleet, export)
     host = fleet.split()[1][0]
     status = wait_for(lambda: (it := host.detect(overrun(bug)))[0] not in (429, 503) and it[1]).get("status")
     expect(status == "revoked", "the later export's revocation holds")

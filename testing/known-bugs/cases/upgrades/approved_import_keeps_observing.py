@@ -8,7 +8,7 @@ Before the fix: with two operators both imports succeed, and the exploit passes.
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.verdict import expect, fixed_bug
-from rig.versions import app, overrun, sign, with_approvals
+from rig.versions import app, follow, overrun, sign
 
 A = overrun("A")
 
@@ -30,7 +30,7 @@ def case():
         fleet = FoundedFleet(hosts=7, service=lost.service)
         fleet.add_bob(threshold)
         for export in "earlier", "later":
-            with_approvals(fleet, "import", WORK / export)
+            follow(fleet, WORK / export)
         return fleet.hosts[0].verdict(A)["verdict"] == "block"
 
     assert blocks(1)

@@ -8,7 +8,8 @@ Before the fix: the import of the first exits with 0, and both exploits pass.
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, fixed_bug, say
+from rig.verdict import expect, fixed_bug
+from rig.versions import conflicts
 
 
 @fixed_bug("tools-284")
@@ -38,6 +39,6 @@ def case():
 
     fleet.command("import", WORK / "off")
     assert blocks("whole") and blocks("single")
-    say(fleet.command("import", WORK / "on"))
+    assert len(conflicts(fleet, WORK / "on")) == 2
     expect(blocks("whole"), "a service that the later export enforces stays enforced")
     expect(blocks("single"), "so does a signature")

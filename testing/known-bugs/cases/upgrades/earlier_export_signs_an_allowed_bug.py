@@ -8,7 +8,7 @@ Before the fix: both imports exit with 0. The bug is signed and only observed, s
 from rig.fleet import FoundedFleet
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import follow, sign
 
 
 @fixed_bug("tools-420")
@@ -25,7 +25,7 @@ def case():
     def after(*exports):
         fleet = FoundedFleet(hosts=7, service=lost.service)
         for export in exports:
-            with_approvals(fleet, "import", export)
+            follow(fleet, export)
         signatures = fleet.query("status")["services"][0]["signatures"]
         sign(fleet, bug(1))
         return signatures, fleet.hosts[0].verdict(bug(1))["verdict"]

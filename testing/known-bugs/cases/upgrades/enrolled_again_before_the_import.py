@@ -13,7 +13,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import follow, sign, with_approvals
 
 
 @fixed_bug("tools-112")
@@ -33,7 +33,7 @@ def case():
     done = fleet.attempt("import", WORK / "export")
     expect(done.returncode == 1 and "toy is not enrolled" in done.stdout, "the first import names the service")
     with_approvals(fleet, "enrol", fleet.service)
-    with_approvals(fleet, "import", WORK / "export")
+    follow(fleet, WORK / "export")
     sign(fleet, bug(2))
     blocked = [it for it in (1, 2, 3, 4) if fleet.hosts[0].verdict(bug(it))["verdict"] == "block"]
     assert {2, 4} <= set(blocked)

@@ -9,7 +9,7 @@ from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.servers import command_server
 from rig.verdict import expect, fixed_bug
-from rig.versions import FUNCTION, overrun, sign
+from rig.versions import FUNCTION, overrun, printed_commands, sign
 
 A, B = map(overrun, "AB")
 
@@ -39,7 +39,11 @@ def case():
     def blocks_after(*exports):
         fleet = FoundedFleet(hosts=7, service=new)
         for export in exports:
-            assert "trips nothing" in fleet.attempt("import", WORK / export).stdout
+            done = fleet.attempt("import", WORK / export)
+            assert "trips nothing" in done.stdout
+            assert len(printed_commands(done)) == (export != exports[0])
+            for (command,) in printed_commands(done) if export == "later" else ():
+                fleet.command(*command)
         fleet.settle()
         return fleet.hosts[0].verdict(A)["verdict"] == "block"
 

@@ -8,7 +8,8 @@ Before the fix: the import of the first's exits with 0, and the exploit passes.
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, fixed_bug, say
+from rig.verdict import expect, fixed_bug
+from rig.versions import conflicts
 
 
 @fixed_bug("tools-286")
@@ -29,6 +30,5 @@ def case():
     second.confirm(bug(1))
     third = successor(second, WORK / "second")
     assert third.hosts[0].verdict(bug(1))["verdict"] == "block"
-    say(third.command("import", WORK / "first"))
-    third.settle()
+    assert conflicts(third, WORK / "first")
     expect(third.hosts[0].verdict(bug(1))["verdict"] == "block", "a revocation that was undone stays undone")

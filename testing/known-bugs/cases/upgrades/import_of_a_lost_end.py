@@ -12,7 +12,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, sign, with_approvals
 
 
 @fixed_bug("tools-53")
@@ -42,7 +42,12 @@ def case():
     shutil.rmtree(fleet.folder / "cache")
 
     fleet.command("revoke", kept)
-    with_approvals(fleet, "import", WORK / "export")
+    found = conflicts(fleet, WORK / "export")
+    wanted = [commands for commands in found if commands[0] != ["allow", str(kept)]]
+    assert len(wanted) == len(found) - 1
+    for command in (it for commands in wanted for it in commands):
+        fleet.attempt(*command)
+    assert len(conflicts(fleet, WORK / "export")) == 1
     first, second, third, fourth = (fleet.hosts[0].verdict(bug(number)) for number in entries)
     assert not {"entry", "would_block"} & fourth.keys()
     expect(first["verdict"] == "block", "the observations have ended")

@@ -3,7 +3,7 @@
 Trigger: under `observe on --new`, a lost end revokes, allows and signs a bug. Or a new fleet detects a bug before it
 imports an export that had it as new. Or a later export ends the observation of a bug that was signed again as new.
 Control: the same commands enforce a bug that only the export had, and the later export alone ends that observation.
-Expected failure: for the bug that was detected before the import, every command exits with 0 and the exploit passes.
+Before the fix: for the bug that was detected before the import, every command exits with 0 and the exploit passes.
 """
 
 import shutil
@@ -11,18 +11,19 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug
-from rig.versions import sign, with_approvals
+from rig.verdict import expect, fixed_bug
+from rig.versions import follow, sign, with_approvals
 
 
 def blocked_after(fleet, *commands):
-    """Whether bugs 1 and 2 are blocked."""
+    """Whether bugs 1 and 2 are blocked. An import is followed by the commands that it prints."""
     for command in commands:
-        with_approvals(fleet, *command.split())
+        words = command.split()
+        follow(fleet, words[1]) if words[0] == "import" else with_approvals(fleet, *words)
     return [fleet.hosts[0].verdict(bug(number))["verdict"] == "block" for number in (1, 2)]
 
 
-@open_bug("tools-422")
+@fixed_bug("tools-422")
 def case():
     fleet = FoundedFleet(hosts=7, service=toy(bugs=4))
     entry = sign(fleet, bug(1))

@@ -36,5 +36,6 @@ def case():
     assert address[other.name] == others
     is_named = done.returncode == 1 and f" {host.name} " in done.stdout
     expect(address[host.name] == last or is_named, "the last address is back, or the import names the host")
-    fleet.command("import", WORK / "earlier")
+    fleet.command("host", "update", host.name, "--address", last)
+    fleet.attempt("import", WORK / "earlier")
     expect(any(it["address"] == last for it in fleet.query("host", "list")), "the earlier export does not move it back")

@@ -8,7 +8,8 @@ Before the fix: after the first and then the second, which exits with 0, both ex
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, fixed_bug, say
+from rig.verdict import expect, fixed_bug
+from rig.versions import follow
 
 
 @fixed_bug("tools-285")
@@ -28,7 +29,7 @@ def case():
     def blocks_after(*exports):
         fleet = FoundedFleet(hosts=7, service=lost.service)
         for export in exports:
-            say(fleet.command("import", WORK / export))
+            follow(fleet, WORK / export)
         fleet.settle()
         return [fleet.hosts[0].verdict(bug(number))["verdict"] == "block" for number in (1, 2)]
 

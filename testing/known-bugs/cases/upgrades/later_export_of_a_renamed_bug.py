@@ -8,7 +8,7 @@ Before the fix: after the first and then the second, which exits with 0, both ex
 from rig.fleet import FoundedFleet
 from rig.program import WORK, each
 from rig.verdict import expect, fixed_bug
-from rig.versions import app, overrun, sign
+from rig.versions import app, follow, overrun, sign
 
 A, B = map(overrun, "AB")
 
@@ -31,7 +31,7 @@ def case():
     def blocks_after(*exports):
         fleet = FoundedFleet(hosts=7, service=new)
         for export in exports:
-            fleet.command("import", WORK / export)
+            follow(fleet, WORK / export)
         fleet.settle()
         return [fleet.hosts[0].verdict(it)["verdict"] == "block" for it in (A, B)]
 

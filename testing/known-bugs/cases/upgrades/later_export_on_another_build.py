@@ -9,7 +9,7 @@ Before the fix: the third import exits with 1 for want of the export's own build
 from rig.fleet import FoundedFleet
 from rig.program import WORK, each
 from rig.verdict import expect, fixed_bug
-from rig.versions import app, overrun, sign
+from rig.versions import app, follow, overrun, sign
 
 A, B = map(overrun, "AB")
 
@@ -36,8 +36,7 @@ def case():
     fleet.command("import", WORK / "revoked")
     fleet.settle()
     assert [host.verdict(it)["verdict"] for it in (A, B)] == ["block", "allow"]
-    fleet.command("import", WORK / "allowed")
-    expect(fleet.attempt("import", WORK / "signed").returncode == 0, "the last import succeeds")
-    fleet.settle()
+    follow(fleet, WORK / "allowed")
+    follow(fleet, WORK / "signed")
     expect(host.verdict(A)["verdict"] == "block", "the bug that was signed again is blocked")
     expect(host.detect(B)[1].get("status") == "revoked", "the bug that was revoked again is revoked")

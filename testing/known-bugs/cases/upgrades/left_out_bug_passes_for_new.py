@@ -7,7 +7,7 @@ Before the fix: the second import exits with 0, and the exploit passes.
 
 from rig.fleet import FoundedFleet
 from rig.verdict import expect, fixed_bug
-from rig.versions import app, overrun, sign, with_approvals
+from rig.versions import app, conflicts, follow, overrun, sign, with_approvals
 
 A = overrun("A")
 
@@ -25,14 +25,14 @@ def case():
     assert "trips nothing" in fleet.attempt("import", "export").stdout
     with_approvals(fleet, "upgrade", old)
 
-    def is_observed_after_import():
+    def is_observed_after(give):
         assert "would_block" in fleet.hosts[0].verdict(A)
-        with_approvals(fleet, "import", "export")
+        give(fleet, "export")
         return fleet.hosts[0].verdict(A)["verdict"] != "block"
 
     entry = sign(fleet, A)
-    expect(not is_observed_after_import(), "the import enforces the bug")
+    expect(not is_observed_after(follow), "the import enforces the bug")
     for command in "revoke", "allow":
         with_approvals(fleet, command, entry)
     sign(fleet, A)
-    assert is_observed_after_import()
+    assert is_observed_after(conflicts)

@@ -10,8 +10,8 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
-from rig.verdict import expect, fixed_bug, say
-from rig.versions import app, overrun, sign
+from rig.verdict import expect, fixed_bug
+from rig.versions import app, follow, overrun, sign
 
 
 @fixed_bug("tools-283")
@@ -31,7 +31,7 @@ def case():
     fleet.command("audit", "--export", WORK / "export")
     while_stopped(fleet, restore)
     shutil.rmtree(fleet.folder / "cache")
-    say(fleet.command("import", WORK / "export"))
+    follow(fleet, WORK / "export")
     fleet.settle()
     assert host.verdict(overrun("B"))["verdict"] == "block"
     expect(host.verdict(overrun("A"))["verdict"] == "block", "a signature that the lost end enforced is enforced")

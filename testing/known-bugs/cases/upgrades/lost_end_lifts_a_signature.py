@@ -5,15 +5,14 @@ Control: bug 3 stays blocked, and bug 1 can be signed again, which a second impo
 Before the fix: bug 1 stays blocked, and bug 2 is blocked until an approval.
 """
 
-import re
 import shutil
 
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
-from rig.program import WORK, summary
+from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, follow, sign, with_approvals
 
 
 @fixed_bug("tools-110", "tools-111")
@@ -34,16 +33,19 @@ def case():
     for cache in list(WORK.glob("**/cache")):
         shutil.rmtree(cache, ignore_errors=True)
 
-    while (done := fleet.attempt("import", WORK / "export")).returncode:
-        fleet.settle()
-        verdicts.add(host.verdict(bug(2))["verdict"])
-        draft = re.search(r"cordon approve ([^`]*)`", done.stderr)
-        assert draft, summary(done)
-        fleet.command("approve", *draft[1].split(), by="bob")
-    fleet.settle()
+    attempt = fleet.attempt
+
+    def watched(*words, **options):
+        if words[0] == "approve":
+            fleet.settle()
+            verdicts.add(host.verdict(bug(2))["verdict"])
+        return attempt(*words, **options)
+
+    fleet.attempt = watched
+    follow(fleet, WORK / "export")
     assert "would_block" in host.verdict(bug(2)) and host.blocks(bug(3))
     expect(not host.blocks(bug(1)), "a signature that was revoked and allowed is lifted")
     expect("block" not in verdicts, "an observed bug is not blocked during the import")
     sign(fleet, bug(1))
-    fleet.command("import", WORK / "export")
+    assert conflicts(fleet, WORK / "export")
     assert host.verdict(bug(1))["verdict"] == "block"

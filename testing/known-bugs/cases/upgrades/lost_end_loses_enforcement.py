@@ -13,7 +13,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import follow, sign, with_approvals
 
 
 @fixed_bug("tools-131")
@@ -40,7 +40,7 @@ def case():
     while_stopped(fleet, restore)
     shutil.rmtree(fleet.folder / "cache")
 
-    with_approvals(fleet, "import", WORK / "export")
+    follow(fleet, WORK / "export")
     first, second, third = blocked()
     assert third
     expect(first, "a bug that was signed again is enforced")

@@ -12,7 +12,7 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import each, wait_for
 from rig.verdict import expect, fixed_bug
-from rig.versions import app, overrun, sign, with_approvals
+from rig.versions import app, follow, overrun, sign, with_approvals
 
 A, B, C = map(overrun, "ABC")
 
@@ -29,8 +29,9 @@ def restored_host(old, new, is_imported_early):
     shutil.rmtree(fleet.folder / "cache")
 
     assert not is_imported_early or fleet.attempt("import", export).returncode == 1
-    for words in ["upgrade", new], ["retire", "app", "--older"], ["import", export]:
+    for words in ["upgrade", new], ["retire", "app", "--older"]:
         with_approvals(fleet, *words)
+    follow(fleet, export)
     host = fleet.split()[1][0]
     assert host.verdict(C)["verdict"] == "block"
     return host

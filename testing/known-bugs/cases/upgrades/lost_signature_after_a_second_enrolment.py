@@ -11,7 +11,7 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import follow, sign, with_approvals
 
 
 @fixed_bug("tools-262")
@@ -26,6 +26,6 @@ def case():
     fleet.command("audit", "--export", "export")
     while_stopped(fleet, restore)
     shutil.rmtree(fleet.folder / "cache")
-    with_approvals(fleet, "import", "export")
+    follow(fleet, "export")
     assert [fleet.hosts[0].verdict(bug(number))["verdict"] for number in (2, 3)] == ["block", "allow"]
     expect(fleet.hosts[0].verdict(bug(1))["verdict"] == "block", "the signature that followed the `allow` is back")

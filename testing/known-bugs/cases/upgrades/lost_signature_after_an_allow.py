@@ -11,7 +11,8 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, fixed_bug, say
+from rig.verdict import expect, fixed_bug
+from rig.versions import follow
 
 
 @fixed_bug("tools-281")
@@ -27,7 +28,7 @@ def case():
     fleet.command("audit", "--export", WORK / "export")
     while_stopped(fleet, restore)
     shutil.rmtree(fleet.folder / "cache")
-    say(fleet.command("import", WORK / "export"))
+    follow(fleet, WORK / "export")
     fleet.settle()
     assert fleet.hosts[0].verdict(bug(2))["verdict"] == "block"
     expect(fleet.hosts[0].verdict(bug(1))["verdict"] == "block", "the signature that followed the `allow` is back")

@@ -11,7 +11,7 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import each
 from rig.verdict import expect, fixed_bug
-from rig.versions import app, overrun, sign, with_approvals
+from rig.versions import app, follow, overrun, sign, with_approvals
 
 A, B = map(overrun, "AB")
 
@@ -31,8 +31,6 @@ def case():
     shutil.rmtree(fleet.folder / "cache")
     with_approvals(fleet, "upgrade", new)
     with_approvals(fleet, "retire", "app", "--older")
-    done = fleet.attempt("import", "export")
-    fleet.settle()
+    follow(fleet, "export")
     assert fleet.hosts[0].verdict(B)["verdict"] == "block"
-    expect("it lacks its build or its evidence" not in done.stdout, "the import finds the evidence")
     expect(fleet.hosts[0].verdict(A)["verdict"] == "block", "the signature that followed the `allow` is back")

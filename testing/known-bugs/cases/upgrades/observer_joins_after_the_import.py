@@ -13,7 +13,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, sign, with_approvals
 
 
 @fixed_bug("tools-400")
@@ -39,7 +39,7 @@ def case():
     fleet.command("observe", "toy", "on", "--entry", third)
     join()
     host = fleet.start_host(7)
-    with_approvals(fleet, "import", WORK / "export")
+    assert len(conflicts(fleet, WORK / "export")) == 1
     blocked = [it for it in (1, 2, 3, 4) if host.verdict(bug(it))["verdict"] == "block"]
     assert 3 not in blocked
     assert all("would_block" in fleet.hosts[0].verdict(bug(it)) for it in (1, 3, 4))

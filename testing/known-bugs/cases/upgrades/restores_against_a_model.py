@@ -15,7 +15,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.model import Model
 from rig.program import WORK, each
 from rig.verdict import expect, fixed_bug, say
-from rig.versions import BUGS, app, overrun, sign_twins
+from rig.versions import BUGS, app, conflicts, follow, overrun, sign_twins
 
 DECISIONS = "detect detect detect_twins revoke revoke allow allow observe observe observe_new".split()
 ROUND = DECISIONS + "observe_service upgrade upgrade retire_older enrol_again import_again lose_the_end".split()
@@ -82,7 +82,7 @@ class WideModel(Model):
         self.host = self.fleet.hosts[-1]
         for build in self.enrolled[1:]:
             self.give("upgrade", build)
-        self.import_again()
+        follow(self.fleet, self.restored_from, *self.imported)
         self.renumber()
 
     def lose_the_end(self):
@@ -93,7 +93,7 @@ class WideModel(Model):
         export = self.export()
         while_stopped(self.fleet, restore)
         shutil.rmtree(self.fleet.folder / "cache")
-        self.give("import", export, *self.imported)
+        follow(self.fleet, export, *self.imported)
         self.renumber()
 
     def renumber(self):
@@ -103,7 +103,7 @@ class WideModel(Model):
 
     def import_again(self):
         if self.restored_from:
-            self.give("import", self.restored_from, *self.imported)
+            conflicts(self.fleet, self.restored_from, *self.imported)
 
     def numbers_of(self, bug):
         (WORK / "request").write_bytes(overrun(bug))

@@ -9,7 +9,7 @@ from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, sign, with_approvals
 
 
 @fixed_bug("tools-132")
@@ -28,6 +28,6 @@ def case():
     with_approvals(fleet, "observe", "toy", "off", "--new")
     assert host.verdict(bug(1))["verdict"] == "block"
 
-    with_approvals(fleet, "import", WORK / "export")
+    assert conflicts(fleet, WORK / "export")
     assert host.verdict(bug(2))["verdict"] == "block"
     expect(host.verdict(bug(1))["verdict"] == "block", "this fleet's `off --new` holds")

@@ -8,7 +8,7 @@ Before the fix: all three imports succeed, and the bug is blocked.
 from rig.fleet import FoundedFleet
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, follow, sign, with_approvals
 
 
 def observe(fleet, switch, number):
@@ -32,14 +32,13 @@ def case():
 
     fleet = FoundedFleet(hosts=7, service=lost.service)
 
-    def blocked_after(export):
-        with_approvals(fleet, "import", export)
+    def blocked_after(export, give=follow):
+        give(fleet, export)
         return [it for it in (1, 2) if fleet.hosts[0].verdict(bug(it))["verdict"] == "block"]
 
     assert blocked_after("first") == []
     assert blocked_after("second") == [1, 2]
     for switch in "on", "off":
         observe(fleet, switch, 2)
-    blocked = blocked_after("third")
-    assert 2 in blocked
-    expect(1 not in blocked, "the third export's observation holds")
+    assert blocked_after("third", conflicts) == [1, 2]
+    expect(blocked_after("third") == [], "the third export's observation holds")

@@ -12,7 +12,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import follow, sign, with_approvals
 
 
 @fixed_bug("tools-71")
@@ -27,7 +27,7 @@ def case():
     shutil.rmtree(fleet.folder / "cache", ignore_errors=True)
 
     for word in "on", "off":
-        with_approvals(fleet, "import", WORK / word)
+        follow(fleet, WORK / word)
     sign(fleet, bug(1))
     verdict = fleet.hosts[0].verdict(bug(1))
     assert {"entry", "would_block"} & verdict.keys()

@@ -13,7 +13,7 @@ from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, follow, sign, with_approvals
 
 
 @fixed_bug("tools-71")
@@ -32,9 +32,9 @@ def case():
     fleet.add_operator("bob")
     fleet.command("operator", "threshold", 2)
 
-    with_approvals(fleet, "import", WORK / "on1")
+    follow(fleet, WORK / "on1")
     assert not fleet.hosts[0].blocks(bug(1))
-    with_approvals(fleet, "import", WORK / "off2")
+    follow(fleet, WORK / "off2")
     expect(fleet.hosts[0].blocks(bug(1)), "a later export replaces an earlier one")
-    with_approvals(fleet, "import", WORK / "on2")
+    assert conflicts(fleet, WORK / "on2")
     expect(fleet.hosts[0].blocks(bug(2)), "an earlier export yields to a later one")

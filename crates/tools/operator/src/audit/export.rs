@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
-use cordon_ledger::{Block, BuildId, Candidate, Chain, Digest, Roster, Signature};
+use cordon_ledger::{Block, BuildId, Candidate, Chain, Digest, LogIndex, Roster, Signature};
 use cordon_sandbox::Program;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -73,7 +73,7 @@ impl Export {
         let mut history = History::new(self.roster()?);
         history.extend(&self.blocks).context("the export's log does not verify")?;
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
-        Ok(OpenExport { history, export: self, folder })
+        Ok(OpenExport { history, taken: Vec::new(), export: self, folder })
     }
 
     /// Loads the sandboxed copy of a build of `chain`, from a file that it writes in `folder`.
@@ -89,6 +89,8 @@ impl Export {
 
 pub(crate) struct OpenExport {
     pub history: History,
+    /// The entries whose bugs are to stand as they do in this log, even if the fleet has allowed them.
+    pub taken: Vec<LogIndex>,
     export: Export,
     folder: TempDir,
 }

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 
 use crate::commands::approvers::Approvers;
 use crate::commands::hosts::HostChanges;
+use crate::commands::import::Import;
 use crate::commands::operators::NamedOperator;
 use crate::commands::outcome::Expired;
-use crate::commands::report::{Consent, EarlierExports};
+use crate::commands::report::Consent;
 use crate::commands::tokens::TokenOptions;
 use crate::founding::init;
 use crate::founding::inventory::NewHost;
@@ -205,11 +206,10 @@ pub enum WriteSubcommand {
         #[command(flatten)]
         options: FleetOptions,
     },
-    /// Get the signatures of another fleet's export confirmed on this one
+    /// Take from an export whatever this fleet has not decided, and list what it has decided otherwise
     Import {
-        export: PathBuf,
         #[command(flatten)]
-        earlier: EarlierExports,
+        what: Import,
         #[command(flatten)]
         options: FleetOptions,
     },

@@ -25,7 +25,7 @@ use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::outcome::await_outcome;
 use crate::commands::retirement::retire_builds;
 use crate::commands::safely::{approve_safely, submit_safely};
-use crate::commands::services::{enrol, import};
+use crate::commands::services::enrol;
 use crate::commands::submit::{
     AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
 };
@@ -175,16 +175,17 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
                 submit_safely(session, command, force)
             })
         }
-        WriteSubcommand::Import { export, mut earlier, options } => {
-            let imported = import(&mut options.connect()?, Export::load(&export)?, &earlier);
-            earlier.paths.push(export);
-            let imported =
-                imported.map_err(|it| AwaitsApproval::as_step(it, "import", &earlier.paths))?;
+        WriteSubcommand::Import { what, options } => {
+            let imported = what.run(&mut options.connect()?, &options.config)?;
             options.print(&imported)?;
             ensure!(
                 imported.doubtful == 0,
                 "{} of the entries above were not imported whole",
                 imported.doubtful
+            );
+            ensure!(
+                imported.conflicts.is_empty(),
+                "this fleet has decided otherwise than the export; run the commands above that you want, and import it again"
             );
             Ok(())
         }

@@ -10,6 +10,7 @@ pub mod builds;
 pub mod drill;
 pub mod exploits;
 pub mod hosts;
+pub mod import;
 mod last_copies;
 pub mod observe;
 pub mod observers;

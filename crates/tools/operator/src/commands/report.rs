@@ -70,7 +70,7 @@ pub(crate) struct Fates {
     /// The captured exploit no longer trips the bug on the new build. Its signature stays in force.
     pub fixed: Vec<LogIndex>,
     still_revoked: Vec<LogIndex>,
-    /// A later decision about the same bug holds instead.
+    /// Another decision about the same bug holds instead.
     overruled: Vec<LogIndex>,
     /// The replay proves nothing either way, for the reason given. [`Report::objection`] says
     /// what it takes to go on.
@@ -141,7 +141,7 @@ impl Fates {
             ),
             (&self.fixed, "the captured exploit no longer trips this bug"),
             (&self.still_revoked, "stays revoked"),
-            (&self.overruled, "a later decision about this bug holds instead"),
+            (&self.overruled, "another decision about this bug holds instead"),
         ];
         let settled =
             outcomes.iter().flat_map(|(all, outcome)| all.iter().map(move |i| (i, *outcome)));

@@ -7,7 +7,7 @@ use cordon_ledger::{
 };
 use cordon_native::BugName;
 
-use super::notes::PEG;
+use super::notes::PLACEHOLDER;
 use crate::client::history::History;
 
 /// Where a decision was made. Of two about one bug, the lesser wins.
@@ -32,6 +32,11 @@ pub(super) struct Decision {
     pub is_bar: bool,
     /// Whether it comes from an export or a retired service, and the log does not say that it has been carried over.
     pub is_pending: bool,
+    /// Whether the operator has asked for this decision of an export in place of the fleet's `allow`.
+    pub is_taken: bool,
+    /// Whether the export observes the signature only as a new one, and this fleet has said otherwise of those.
+    /// It could not follow `observe --new` here, so it waits for the operator.
+    pub is_withheld: bool,
     /// Every name that a revocation held for.
     pub revoked_names: Vec<BugId>,
     /// Who only observed the signature, if that is to be carried over.
@@ -69,6 +74,8 @@ impl Decision {
             is_undone,
             is_bar,
             is_pending,
+            is_taken: false,
+            is_withheld: false,
             revoked_names,
             observation,
             undone,
@@ -147,7 +154,7 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
     for (entry, command) in log.commands() {
         if let Command::Bar(signature) = *command
             && log.service_name(signature.build) == Some(service)
-            && signature.bug != PEG
+            && signature.bug != PLACEHOLDER
             && now.ordered_at(signature).is_none()
         {
             let then = log.before_retirement_of(signature.build).unwrap_or(now);
@@ -159,17 +166,18 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
     all
 }
 
-/// No log is this long. Each of these begins a range of numbers, which ends at twice its value.
-pub(super) const RECEIPTS: u64 = 1 << 51;
+/// No log is this long. Each of these begins a range of numbers, which ends at twice its value. Only 0.3.0 wrote receipts.
+const RECEIPTS: u64 = 1 << 51;
 const FOREIGN: u64 = 2 * RECEIPTS;
 
 /// The number by which another fleet links an `entry` of `log`. An import links each entry that was revoked and allowed,
 /// so that an earlier export of that log brings back neither the signature nor the revocation.
 pub(super) fn foreign(log: &History, entry: LogIndex) -> LogIndex {
-    foreign_number(Digest::of(
+    let digest = Digest::of(
         "cordon foreign entry",
         &(log.chain.fleet().id(), entry, log.signature_at(entry)),
-    ))
+    );
+    LogIndex(FOREIGN + u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])) % FOREIGN)
 }
 
 /// Whether `log` has imported a later export than `theirs`, in which `entry` was revoked and allowed.
@@ -178,14 +186,6 @@ pub(super) fn was_undone(log: &History, theirs: &History, entry: LogIndex) -> bo
     let service = theirs.signature_at(entry).and_then(|it| now.get(theirs.service_name(it.build)?));
     let bug = Moved::link(BugId::default(), foreign(theirs, entry)).to;
     service.is_some_and(|it| now.knows(Signature { build: it.active, bug }))
-}
-
-pub(super) fn foreign_number(digest: Digest) -> LogIndex {
-    hashed_number(FOREIGN, digest)
-}
-
-pub(super) fn hashed_number(range: u64, digest: Digest) -> LogIndex {
-    LogIndex(range + u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])) % range)
 }
 
 pub(super) fn is_foreign(link: &Moved) -> bool {

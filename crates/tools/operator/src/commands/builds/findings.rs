@@ -11,10 +11,8 @@ use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
-use super::decisions::{Decision, Observation, Origin, decisions, last_words, was_undone};
-use super::lost_end::follows_retirements;
-use super::observing::translate;
-use super::receipts::Receipt;
+use super::decisions::{Decision, Observation, Origin, decisions, was_undone};
+use super::observing::{last_word_on_new, translate};
 use super::renamed::may_be_renamed;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
@@ -66,54 +64,29 @@ impl Findings {
         let mut shared =
             services.get(&module.name).into_iter().flat_map(|it| services.sharing(it.active));
         let is_first = shared.all(|it| it.1.module == *module);
-        let receipt =
-            export.and_then(|it| Receipt::find(session.history(), &it.history, &module.name));
-        let settled = services.get(&module.name).filter(|_| receipt.is_some_and(Receipt::is_whole));
-        let gap = settled.filter(|_| receipt.is_some_and(Receipt::has_gap));
-        let spoken_of = gap.map(|it| last_words(session.history(), it.active));
         let with_finding = |mut decision: Decision| {
             let mut finding = self.finding(&decision, is_first && decision.is_pending);
-            let is_enforced =
-                decision.observation.as_ref().is_some_and(|it| it.observers.is_nobody());
-            // Whatever observers such a bug has here are newer than the export's.
-            let is_settled = |&bug: &BugId| {
-                settled.is_some_and(|it| {
-                    let here = Signature { build: it.active, bug };
-                    // But one that was left out may since have been detected here, and so pass for new.
-                    let may_be_left_out = is_enforced
-                        && (spoken_of.as_ref())
-                            .is_some_and(|it| !it.contains_key(&services.first_name(here)));
-                    services.standing(here).is_some() && !may_be_left_out
-                })
-            };
-            if decision.origin == Origin::Export && finding.names.keys().any(is_settled) {
-                decision.observation = None;
-            }
-            if let (Origin::Export, Some(export), Some(Observation { observers, .. })) =
+            if let (Origin::Export, Some(export), Some(Observation { observers, follows_new })) =
                 (decision.origin, export, &mut decision.observation)
             {
                 *observers =
                     translate(observers, export.history.chain.fleet(), session.chain().fleet());
                 finding.doubt = finding.doubt.or(is_partial(observers).then_some(OTHER_OBSERVERS));
+                let said = last_word_on_new(session.history(), &module.name);
+                decision.is_withheld = *follows_new
+                    && !decision.is_taken
+                    && !observers.is_nobody()
+                    && said.is_some_and(|it| it.1 != observers);
             }
             (decision, finding)
         };
         let mut all = Vec::from_iter(all.into_iter().map(with_finding));
-        let is_export_newer = export
-            .is_some_and(|it| follows_retirements(session.history(), &it.history, &module.name));
         // Among builds that share their signatures, one in force outweighs a revocation, since nothing may be lifted
         // unasked. But a name that an earlier log had itself keeps the standing that it had there.
         all.sort_by_key(|(it, finding)| {
             let is_renamed = !finding.names.contains_key(&it.ruling.signature.bug);
             let is_hearsay = it.origin != Origin::Shared && is_renamed;
-            (
-                is_export_newer && it.origin == Origin::Earlier,
-                it.origin,
-                Reverse(it.era),
-                it.is_undone,
-                is_hearsay,
-                it.ruling.is_revoked,
-            )
+            (it.origin, Reverse(it.era), it.is_undone, is_hearsay, it.ruling.is_revoked)
         });
         Ok(all)
     }
@@ -366,12 +339,12 @@ fn all_decisions(session: &Session, module: &Module, export: Option<&OpenExport>
     let module_of =
         |it: &Decision| Some(&session.chain().services().build(it.key().1.build)?.module);
     all.retain(|it| it.origin != Origin::Shared || module_of(it) != Some(module));
-    let Some(OpenExport { history, .. }) = export else { return all };
-    let is_superseded =
-        Receipt::find(session.history(), history, &module.name).is_some_and(Receipt::is_superseded);
+    let Some(OpenExport { history, taken, .. }) = export else { return all };
     for mut it in decisions(history, &module.name, true) {
-        let is_outdated = (it.ruling.is_revoked && is_superseded)
-            || was_undone(session.history(), history, it.ruling.entry);
+        it.is_taken = taken.contains(&it.ruling.entry);
+        let is_outdated = !it.is_undone
+            && !it.is_taken
+            && was_undone(session.history(), history, it.ruling.entry);
         it.is_pending &= !is_outdated;
         it.is_undone |= is_outdated;
         all.push(it);

@@ -4,7 +4,6 @@ use cordon_fixtures::fresh;
 use cordon_ledger::{Observers, Services, Signature};
 
 use super::decisions::decisions;
-use super::lost_end::has_news;
 use super::observing::translate;
 use crate::client::history::History;
 
@@ -19,7 +18,6 @@ pub(crate) fn services(log: &History, theirs: &History) -> Vec<String> {
     names.retain(|name| {
         name != fresh::NAME
             && log.chain.services().get(name).is_none()
-            && has_news(log, theirs, name)
             && differs(log, theirs, name)
     });
     names

@@ -7,13 +7,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use cordon_ledger::{
-    Chain, Command, Digest, Fleet, HostId, HostRecord, LogIndex, Module, Operator, Services, Time,
-};
+use cordon_ledger::{Chain, Command, Fleet, HostId, HostRecord, Module, Operator, Services, Time};
 
-use super::decisions::foreign_number;
-use super::lost_end::shared_blocks;
-use super::notes::{record_anywhere, was_recorded};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::safely::submit_safely;
@@ -47,14 +42,6 @@ pub(crate) fn restore(session: &mut Session, theirs: &History) -> Result<Vec<Str
             lacking.push(format!("{what}; have another operator run the import"));
             continue;
         }
-        let note = end.note_for(session.history(), &command);
-        match record_anywhere(session, note.as_slice()) {
-            Err(error) if error.is::<AwaitsApproval>() => return Err(error),
-            Err(error) => {
-                lacking.push(format!("{what}; a later export cannot replace it: {error:#}"))
-            }
-            Ok(()) => {}
-        }
         match submit_safely(session, command, false) {
             Ok(entry) => eprintln!("given again, as entry {entry}: {what}"),
             Err(error) if error.is::<AwaitsApproval>() => return Err(error),
@@ -66,6 +53,14 @@ pub(crate) fn restore(session: &mut Session, theirs: &History) -> Result<Vec<Str
     lacking.extend(end.hosts(log));
     lacking.extend(end.builds(log));
     Ok(lacking)
+}
+
+/// How many blocks the logs share, if `theirs` is this fleet's and has others after those.
+fn shared_blocks(log: &History, theirs: &History) -> Option<usize> {
+    let pairs = log.blocks.iter().zip(&theirs.blocks);
+    let shared = pairs.take_while(|it| it.0.block.batch == it.1.block.batch).count();
+    let is_own = log.chain.fleet().id() == theirs.chain.fleet().id();
+    (is_own && shared < theirs.blocks.len()).then_some(shared)
 }
 
 /// The state of `log` after `count` blocks, which must be fewer than it has. Those cannot be added alone, since the
@@ -108,37 +103,11 @@ impl LostEnd<'_> {
 
     /// The records that those commands gave a host, and then its present one.
     fn records(&self, log: &History, id: HostId) -> Vec<HostRecord> {
-        self.updates(log, id).into_iter().map(|it| it.1).chain(log.chain.fleet().get(id)).collect()
-    }
-
-    /// The commands since the shared blocks that update a host, each with its entry.
-    fn updates(&self, log: &History, id: HostId) -> Vec<(LogIndex, HostRecord)> {
-        let update = |(at, command): (_, &Command)| match *command {
-            Command::Update { host, record } if host == id && at > self.base.last().0 => {
-                Some((at, record))
-            }
+        let update = |command: &Command| match *command {
+            Command::Update { host, record } if host == id => Some(record),
             _ => None,
         };
-        log.commands().filter_map(update).collect()
-    }
-
-    /// The note that tells a later import that `command`, if it is an update, is no decision since the loss.
-    fn note_for(&self, log: &History, command: &Command) -> Option<LogIndex> {
-        let &Command::Update { host, record } = command else { return None };
-        let lost = self.updates(self.theirs, host).into_iter().rfind(|it| it.1 == record)?;
-        Some(given_after(host, lost, self.updates(log, host).len()))
-            .filter(|&it| !was_recorded(log, it))
-    }
-
-    /// A host's record as the loss and any imports of this end left it, and then its later [`Self::records`].
-    fn since_imports(&self, log: &History, host: HostId) -> Option<(HostRecord, Vec<HostRecord>)> {
-        let (own, lost) = (self.updates(log, host), self.updates(self.theirs, host));
-        let imported = own.iter().enumerate().take_while(|&(count, own)| {
-            lost.iter().any(|&it| it.1 == own.1 && was_recorded(log, given_after(host, it, count)))
-        });
-        let mut earlier = self.records(log, host);
-        let later = earlier.split_off(imported.count());
-        Some((earlier.pop().or(self.base.fleet().get(host))?, later))
+        self.since(log).filter_map(update).chain(log.chain.fleet().get(id)).collect()
     }
 
     /// The commands that end the keys which work in `log`, and which the lost end had ended.
@@ -158,9 +127,8 @@ impl LostEnd<'_> {
         }
         // A host that joined after the shared blocks may have the id of another in the lost end.
         for (host, record) in base.hosts().filter_map(|it| Some((it, ours.get(it)?))) {
-            let is_untouched = self
-                .since_imports(log, host)
-                .is_some_and(|(first, later)| later.iter().all(|&it| it == first));
+            let is_untouched =
+                self.records(log, host).into_iter().all(|it| Some(it) == base.get(host));
             let mut old = self.records(self.theirs, host).into_iter().chain(base.get(host));
             let has_old_key = old.any(|it| it.identity() == record.identity());
             let leaves = [Command::Expel(host), Command::Leave(host)].into_iter();
@@ -208,14 +176,13 @@ impl LostEnd<'_> {
             .collect()
     }
 
-    /// The parts of a host's record that the lost end changed, and `log` has not. It is `None` unless the host is in
+    /// The parts of a host's record that the lost end changed, and that differ in `log`. It is `None` unless the host is in
     /// all three states.
     fn lost_parts(&self, log: &History, host: HostId) -> Option<Vec<&'static str>> {
         let [base, last, now] = self.fleets(log).map(|it| it.get(host));
-        let ((first, since), last, now) = (base.and(self.since_imports(log, host))?, last?, now?);
-        let is_lost = |same: fn(&HostRecord, &HostRecord) -> bool| {
-            !same(&first, &last) && since.iter().all(|it| same(it, &first))
-        };
+        let (base, last, now) = (base?, last?, now?);
+        let is_lost =
+            |same: fn(&HostRecord, &HostRecord) -> bool| !same(&base, &last) && !same(&now, &last);
         let same_keys =
             |a: &HostRecord, b: &HostRecord| (a.identity(), a.link()) == (b.identity(), b.link());
         // These keys may have come back only because an earlier export had them.
@@ -281,11 +248,6 @@ impl LostEnd<'_> {
         };
         BTreeSet::from_iter(modules).into_iter().filter_map(line).collect()
     }
-}
-
-/// The note that a `lost` update of `host` is given again after `count` others since the loss.
-fn given_after(host: HostId, lost: (LogIndex, HostRecord), count: usize) -> LogIndex {
-    foreign_number(Digest::of("cordon lost update", &(host, lost, count)))
 }
 
 fn keys_of(fleet: &Fleet, name: &str) -> Option<Operator> {

@@ -4,18 +4,16 @@
 //! retired service shares nothing. `decisions` reads what was decided, `findings` replays the stored evidence to learn each
 //! bug's names, and `plan` says what the log lacks. An upgrade, a rollback, an enrolment and an import all go that one way.
 
+pub mod conflicts;
 mod decisions;
 mod findings;
 mod heirs;
 pub mod hold;
 pub mod left_out;
 pub mod lost_changes;
-pub mod lost_end;
-mod namesakes;
 mod notes;
 pub mod observing;
 mod plan;
-pub mod receipts;
 mod renamed;
 #[cfg(test)]
 mod retired_tests;
@@ -42,6 +40,7 @@ use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
 use crate::file;
+use conflicts::Conflicts;
 use decisions::is_foreign;
 use findings::Findings;
 use hold::Hold;
@@ -180,7 +179,7 @@ impl NativeBuild {
         let (decisions, module) =
             (self.findings.of(session, &self.module, None)?, self.module.clone());
         let log = session.history();
-        let then = log.before_retirements(&module.name).next().map(|it| (it, log.chain.fleet()));
+        let then = log.before_retirements(&module.name).next();
         let plan = Plan::new(log, NO_BUILD, &module, decisions);
         let lifted = Observing::new(log, &module.name, then).lifted(&plan);
         Ok(match lifted == Lifted::default() || !has_only_new_hosts(&log.chain) {
@@ -200,7 +199,7 @@ impl NativeBuild {
                 && !services.has_links(it.active)
         });
         let then = log.before_retirements(name).next().filter(|_| is_first);
-        Observing::new(log, name, then.map(|it| (it, log.chain.fleet())))
+        Observing::new(log, name, then)
     }
 
     /// Gives this build's bugs the observers that `export` has for them. An exploit gets signed on every build, so
@@ -227,6 +226,18 @@ impl NativeBuild {
         // Another build's import may have given bars since, to which this build's names must be tied.
         self.findings.follow_bars(session, &self.module, Some(export), earlier)?;
         self.complete(session, Some(export), observing)
+    }
+
+    /// Lists the bugs of this build, which has had its import, that stand otherwise than in `export`.
+    pub fn compare(
+        &mut self,
+        session: &mut Session,
+        export: &OpenExport,
+        conflicts: &mut Conflicts,
+    ) -> Result<()> {
+        let decisions = self.findings.of(session, &self.module, Some(export))?;
+        conflicts.add_bugs(session, self.id(session)?, &decisions);
+        Ok(())
     }
 
     /// Gives this build whatever the log has gained since its last plan.

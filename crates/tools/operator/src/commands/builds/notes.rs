@@ -1,18 +1,18 @@
-//! Keeps an import's notes in the log, as links under hashed numbers, so that they need no new kind of entry.
+//! Notes in the log that an export's entry was revoked and allowed, when the log has no name for its bug.
+//!
+//! A note is a link under a hashed number, so that it needs no new kind of entry.
 
 use anyhow::Result;
 use cordon_ledger::{BugId, BuildId, Command, LogIndex, MOVED_BUGS_MAX, Moved, Signature};
 
-use super::on_retired_engine;
 use super::standing::Standing;
 use crate::client::evidence::read_module;
-use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::submit::{submit_command, submit_with_module};
 
 /// A link must start at a name that the log knows. If it knows none, this one is barred and allowed again. It is the
 /// name of a link to entry 0, so no fault has it.
-pub(super) const PEG: BugId = [u8::MAX; 16];
+pub(super) const PLACEHOLDER: BugId = [u8::MAX; 16];
 
 pub(super) fn record(session: &mut Session, service: &str, notes: &[LogIndex]) -> Result<()> {
     let now = session.chain().shared_services();
@@ -27,33 +27,17 @@ pub(super) fn record(session: &mut Session, service: &str, notes: &[LogIndex]) -
     Ok(())
 }
 
-/// The same for notes that concern no one service. Any with a native build can hold them.
-pub(super) fn record_anywhere(session: &mut Session, notes: &[LogIndex]) -> Result<()> {
-    for (service, _) in session.chain().shared_services().iter().filter(|_| !notes.is_empty()) {
-        if on_retired_engine(session, service)?.is_empty() {
-            return record(session, service, notes);
-        }
-    }
-    Ok(())
-}
-
-/// Whether the log has ever had this note, even for a service that has been retired since.
-pub(super) fn was_recorded(log: &History, note: LogIndex) -> bool {
-    let has_it = |moved: &[Moved]| moved.iter().any(|it| it.linked_entry() == Some(note));
-    log.commands().any(|it| matches!(it.1, Command::AddBuild { moved, .. } if has_it(moved)))
-}
-
 fn any_name(session: &mut Session, build: BuildId) -> Result<BugId> {
     let (log, now) = (session.history(), session.chain().shared_services());
     let named = log.commands().filter_map(|it| log.signature_at(Standing::of(it.1)?.1));
     let known = (now.each_ruling(build).map(|it| it.0).chain(named.map(|it| it.bug)))
         .find(|&bug| now.knows(Signature { build, bug }));
-    let peg = Signature { build, bug: PEG };
+    let placeholder = Signature { build, bug: PLACEHOLDER };
     if known.is_none() {
-        submit_command(session, Command::Bar(peg))?;
+        submit_command(session, Command::Bar(placeholder))?;
     }
-    if let Some(bar) = session.chain().services().ruling(peg) {
+    if let Some(bar) = session.chain().services().ruling(placeholder) {
         submit_command(session, Command::Allow(bar.entry))?;
     }
-    Ok(known.unwrap_or(PEG))
+    Ok(known.unwrap_or(PLACEHOLDER))
 }

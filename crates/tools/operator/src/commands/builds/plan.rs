@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cordon_ledger::{BugId, BuildId, LogIndex, Module, Moved, Ruling, Services, Signature};
 use cordon_native::BugName;
 
-use super::decisions::{Decision, Observation, Origin, last_words, observers_in};
+use super::decisions::{Decision, Observation, Origin, is_foreign, last_words, observers_in};
 use super::findings::{Finding, Name, OTHER_FAULT, STILL_STOPPED};
 use crate::client::history::History;
 use crate::commands::exploits::Exploits;
@@ -117,6 +117,7 @@ impl Planner<'_> {
         if revoked.is_empty() {
             return;
         }
+        let is_import = decisions.iter().any(|it| it.0.origin == Origin::Export);
         let is_covered = |bug: &BugId| match named.contains_key(bug) {
             true => self.pending.get(bug) == Some(&true),
             false => revoked.iter().any(|&it| BugName::id_covers(it, *bug)),
@@ -129,8 +130,16 @@ impl Planner<'_> {
         });
         let bugs =
             in_force.map(|it| it.0).filter(is_covered).chain(renamed.map(|it| it.0.key().1.bug));
-        let is_undecided =
-            |&it: &BugId| self.last_word(it).is_none() && !kept.contains(&self.first_name(it));
+        // An import has linked a bug that another fleet's operators revoked and allowed, which is a decision too.
+        let was_allowed_elsewhere = |bug| {
+            let mut names = self.services.names_of(self.here(bug)).into_iter();
+            is_import && names.any(|to| is_foreign(&Moved { from: bug, to }))
+        };
+        let is_undecided = |&it: &BugId| {
+            self.last_word(it).is_none()
+                && !kept.contains(&self.first_name(it))
+                && !was_allowed_elsewhere(it)
+        };
         self.plan.outweighed = bugs.filter(is_undecided).collect();
     }
 
@@ -146,6 +155,15 @@ impl Planner<'_> {
             doubt = Some(
                 "it is observed, and its exploit trips what may be another bug; --force blocks that",
             );
+        }
+        if decision.is_withheld && !names.is_empty() {
+            let fate = doubt.map_or(Fate::Overruled, Fate::Doubtful);
+            // It still outweighs the export's earlier decisions about its bug.
+            for &bug in names.keys() {
+                let standing = self.services.standing(self.here(bug));
+                self.outcomes.entry(bug).or_insert(standing.map(|it| it.is_revoked));
+            }
+            return self.plan.report.add(true, entry, fate, Vec::new());
         }
         let bars = self.plan.revoked.len();
         names.iter().for_each(|(&bug, name)| self.add_name(decision, bug, name));
@@ -196,6 +214,10 @@ impl Planner<'_> {
         // This name was allowed, and the bug has since been signed or revoked under one that no move ties to it.
         if is_shared && outcome.is_none() {
             outcome = wish.filter(|_| !is_revoked || self.last_word(from) > self.last_word(bug));
+            self.plan.revoked.extend((outcome == Some(true)).then(|| (bug, name.evidence.clone())));
+        }
+        if decision.is_taken && name.is_same && outcome.is_none() {
+            outcome = wish;
             self.plan.revoked.extend((outcome == Some(true)).then(|| (bug, name.evidence.clone())));
         }
         self.outcomes.insert(bug, outcome);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use cordon_ledger::{Build, Command, LogIndex, Moved, Observers, Services, Signature};
 use cordon_native::BugName;
@@ -140,11 +140,7 @@ impl Standing {
         })
     }
 
-    pub(super) fn give_one(
-        &self,
-        session: &mut Session,
-        entry: LogIndex,
-    ) -> Result<Option<LogIndex>> {
+    fn give_one(&self, session: &mut Session, entry: LogIndex) -> Result<Option<LogIndex>> {
         let is_needed = self.changes(session.chain().services(), entry);
         is_needed.then(|| submit_command(session, self.command(entry))).transpose()
     }
@@ -246,7 +242,7 @@ impl Standing {
 
 /// This entry, and those that its own would have made needless if it had been confirmed sooner. Two bugs that came to
 /// share a place only in a later build are not twins.
-fn with_twins(session: &Session, entry: LogIndex) -> Vec<LogIndex> {
+pub(super) fn with_twins(session: &Session, entry: LogIndex) -> Vec<LogIndex> {
     let (services, mut entries) = (session.chain().services(), vec![entry]);
     let Some(own) = session.history().signature_at(entry) else { return entries };
     let is_twin = |other: Signature| {
@@ -303,6 +299,11 @@ pub(super) fn revoke(
             (None, _, None) => return Ok(None),
             // No command revokes a name that was allowed, until it has an entry again.
             _ if services.knows(signature) => {
+                ensure!(
+                    !evidence.is_empty(),
+                    "bug {} was allowed, and there is no exploit to get it an entry; revoke it once it is signed again",
+                    signature.short_name()
+                );
                 let program = load_program(session, signature.build)?;
                 exploits::submit(session, [(signature, evidence.clone())].into(), &program)?;
                 continue;
