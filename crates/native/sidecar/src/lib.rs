@@ -24,9 +24,11 @@ mod standby;
 mod successor;
 mod table;
 mod title;
+mod unprotected;
 mod unsent;
 mod workers;
 
 pub use priority::wake_promptly;
 pub use run::Run;
 pub use sidecar::Sidecar;
+pub use unprotected::Unprotected;

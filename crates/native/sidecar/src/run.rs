@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::File;
+use std::io::Write;
 use std::mem::offset_of;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -21,7 +22,7 @@ use rustix::process::{getgid, getuid};
 use crate::layout::{
     FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, MailboxFile, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR,
 };
-use crate::{foster, processes, signals};
+use crate::{foster, processes, signals, unprotected};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Choice {
@@ -47,6 +48,9 @@ pub struct Link {
 pub struct Run {
     #[command(flatten)]
     link: Link,
+    /// Refuse a program that cannot be protected, instead of starting it with a gap in the status
+    #[arg(long)]
+    protected_only: bool,
     /// A program that was built with `cordon cc`, and its arguments
     #[arg(last = true, required = true, value_name = "PROGRAM")]
     command: Vec<OsString>,
@@ -63,9 +67,32 @@ impl Run {
         let (name, arguments) = self.command.split_first().expect("the program is required");
         let program = which::which(name)
             .with_context(|| format!("cannot find an executable named {}", name.display()))?;
-        let (digest, loader) = check_program(&program)?;
-        check_ids(&program)?;
+        close_inherited_table();
+        match check_program(&program) {
+            Ok(checked) => self.start_sidecar(&program, checked)?,
+            Err(why) if self.protected_only => return Err(why),
+            Err(why) => {
+                let gap = match unprotected::announce(&self.link) {
+                    Ok(()) => "which `cordon status` shows as a gap".into(),
+                    Err(error) => format!("and `cordon status` cannot show that: {error:#}"),
+                };
+                let warning =
+                    format!("cordon: {why:#}. {} starts UNPROTECTED, {gap}\n", self.link.name);
+                // The server must start even if its log's disk is full.
+                std::io::stderr().write_all(warning.as_bytes()).ok();
+            }
+        }
+        let error = execute(Command::new(&program).arg0(name).args(arguments));
+        Err(error).with_context(|| format!("cannot run {}", program.display()))
+    }
 
+    /// Leaves the table and the mailbox open for the program.
+    fn start_sidecar(
+        &self,
+        program: &Path,
+        (digest, loader): (blake3::Hash, Option<PathBuf>),
+    ) -> Result<()> {
+        check_ids(program)?;
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let table = File::from(memfd_create("cordon-table", flags)?);
         let mailbox = File::from(memfd_create("cordon-mailbox", flags)?);
@@ -83,7 +110,7 @@ impl Run {
         }
         // If the loader cannot list them, it says why when the program starts.
         let hash = |loader: PathBuf| {
-            signals::with_exit_statuses(|| hash_libraries(&loader, &program, ".".as_ref())).ok()
+            signals::with_exit_statuses(|| hash_libraries(&loader, program, ".".as_ref())).ok()
         };
         if let Some(libraries) = loader.and_then(hash) {
             sidecar.args(["--libraries", &blake3::Hash::from(libraries).to_hex()]);
@@ -99,11 +126,8 @@ impl Run {
         );
         ensure!(started.success(), "the sidecar failed, so the program was not started");
 
-        close_inherited_table();
         leave_at(TABLE_DESCRIPTOR, table.into())?;
-        leave_at(MAILBOX_DESCRIPTOR, mailbox.into())?;
-        let error = execute(Command::new(&program).arg0(name).args(arguments));
-        Err(error).with_context(|| format!("cannot run {}", program.display()))
+        leave_at(MAILBOX_DESCRIPTOR, mailbox.into())
     }
 }
 

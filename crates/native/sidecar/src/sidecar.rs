@@ -160,7 +160,7 @@ impl Sidecar {
 
 /// Goes on as a daemon. The first process, for which the server waits, ends once that has run `first`.
 #[expect(unsafe_code)]
-fn detach(first: impl FnOnce()) -> Result<()> {
+pub(crate) fn detach(first: impl FnOnce()) -> Result<()> {
     let (mut done, mut tell) = io::pipe()?;
     // SAFETY: There is no other thread yet.
     if unsafe { nix::unistd::fork() }?.is_parent() {
@@ -177,7 +177,7 @@ fn detach(first: impl FnOnce()) -> Result<()> {
 
 /// The server may have been given listening sockets or pipes, which must close when it ends.
 #[expect(unsafe_code)]
-fn close_inherited_descriptors() {
+pub(crate) fn close_inherited_descriptors() {
     // SAFETY: The process has only just started, so nothing in it owns a descriptor above 2.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
 }

@@ -3,11 +3,12 @@
 //!
 //! `agent` runs a host (`cordon-agent`), and `service` builds a service's sandboxed copy
 //! (`cordon-sandbox`). `watch` is in `cordon-client`, and `lab` is in
-//! `cordon-lab`, which production builds leave out. `override` is here, and the other subcommands
+//! `cordon-lab`, which production builds leave out. `override` and `wrap` are here, and the other subcommands
 //! that act on a fleet are in `cordon-operator`.
 
 mod local_override;
 mod secrets;
+mod wrap;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -36,11 +37,16 @@ enum CliCommand {
     /// Link a server to its agent. `run` starts this
     #[command(hide = true)]
     Sidecar(cordon_sidecar::Sidecar),
+    /// Tell the agent of a server that cannot be protected. `run` starts this
+    #[command(hide = true)]
+    Unprotected(cordon_sidecar::Unprotected),
     /// Compile and link C as clang does, with checks that stay dormant until a signature arms them
     Cc(Compile),
     /// The same for C++
     #[command(name = "c++")]
     Cxx(Compile),
+    /// Run a build, such as `dpkg-buildpackage`, with `cordon cc` in place of gcc
+    Wrap(wrap::Wrap),
     /// Create, build and try out a service to protect
     #[command(subcommand)]
     Service(cordon_sandbox::cli::CliCommand),
@@ -121,6 +127,8 @@ fn run(command: CliCommand) -> Result<()> {
         CliCommand::Agent(agent) => agent.run(),
         CliCommand::Run(server) => match server.run()? {},
         CliCommand::Sidecar(sidecar) => sidecar.run(),
+        CliCommand::Unprotected(server) => server.run(),
+        CliCommand::Wrap(build) => build.run(),
         CliCommand::Cc(compile) => {
             Err(cordon_compiler::exec(Language::C, &compile.arguments).into())
         }

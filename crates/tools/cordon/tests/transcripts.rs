@@ -198,6 +198,11 @@ fn an_operator_sees_each_gap_in_protection_and_each_stopped_attack() {
 }
 
 #[test]
+fn a_source_package_is_rebuilt_and_a_stock_binary_is_a_gap() {
+    run_with_loopback("crates/tools/cordon/tests/transcripts/stock.md");
+}
+
+#[test]
 fn the_dashboard_answers_an_operators_questions() {
     run("crates/tools/cordon/tests/transcripts/dashboard.md");
 }

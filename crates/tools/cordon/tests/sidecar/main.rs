@@ -337,14 +337,20 @@ fn counts_are_told_again_only_if_the_last_agent_did_not_read_them() {
 }
 
 #[test]
-fn run_becomes_only_a_program_that_it_can_protect() {
+fn run_becomes_only_a_program_that_it_can_protect_if_told_so() {
     assert_eq!(Host::new().start("").child.wait().unwrap().code(), Some(42));
     for (program, error) in [("true", "not built with `cordon cc`"), ("./none", "cannot find")] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
-        let output = command.args(["run", "depot", "--api", "x", "--", program]).output().unwrap();
+        command.args(["run", "depot", "--api", "x", "--protected-only", "--", program]);
+        let output = command.output().unwrap();
         assert!(!output.status.success());
         assert!(String::from_utf8_lossy(&output.stderr).contains(error), "{output:?}");
     }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+    command.args(["run", "depot", "--api", "x", "--", "sh", "-c", "echo $$; exit 7"]);
+    let stock = command.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let (pid, output) = (stock.id(), stock.wait_with_output().unwrap());
+    assert_eq!((output.status.code(), output.stdout), (Some(7), format!("{pid}\n").into()));
 }
 
 #[test]
