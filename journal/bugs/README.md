@@ -95,9 +95,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
 | tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
 | tools-302 | [A host that missed a revocation blocks that bug until it has caught up](blocks-before-it-has-caught-up.md) |
-| tools-422 | [After an import, a signature that was new no longer follows `observe --new`](import-pins-a-new-signature.md) |
 | tools-426, tools-451 | [An override can neither be given nor cleared on a full disk](override-on-a-full-disk.md) |
-| tools-470 | [A later export does not lift a signature if the first export had no decision](first-export-has-no-decision.md) |
 | undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
 | undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
 | undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
@@ -676,6 +674,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-424 | [A lost signature that followed an `allow` cannot be imported on a build that renames its bug](lost-signature-of-a-renamed-bug.md) |
 | tools-425 | [The steps for leaving 0.2.0 had the old program pack each service](old-program-builds-the-upgrade.md) |
 | tools-427 | [An import misses a build that is enrolled while it runs](upgraded-during-an-import.md) |
+| tools-422 | [After an import, a signature that was new no longer follows `observe --new`](import-pins-a-new-signature.md) |
+| tools-470 | [A later export does not lift a signature if the first export had no decision](first-export-has-no-decision.md) |
 | tools-480 | [A command of several steps undid what another operator had done in between](step-undoes-another-operator.md) |
 | tools-481 | [An unreproduced bug had two names, and `explain` took neither](unreproduced-has-two-names.md) |
 | tools-440 | [`cordon allow` refuses the name that an upgrade has printed](allow-by-a-new-name.md) |

@@ -1,6 +1,6 @@
 # A later export does not lift a signature if the first export had no decision
 
-Ids: tools-470. Open.
+Ids: tools-470. Fixed.
 
 **Found by** the author of a fix to imports, as a limit of [the receipts](../decisions/receipts-for-imports.md). An independent test reproduced it.
 
@@ -8,6 +8,6 @@ Ids: tools-470. Open.
 
 **Cause.** A receipt is a note for each decision, so an export with none leaves none. The later import does not know that the signature came from the same log, and an allowed bug has no standing to carry.
 
-**Untried.** Leave a receipt for the export's signatures too. That would cost such an import one more entry and approval.
+**Fix.** An import [no longer guesses which decision is the later](../decisions/import-fills-gaps.md). It exits with 1, and prints the `revoke` and the `allow`.
 
-**Test.** `testing/known-bugs/run tools-470`, an expected failure.
+**Test.** `testing/known-bugs/run tools-470`.

@@ -1,6 +1,6 @@
 # After an import, a signature that was new no longer follows `observe --new`
 
-Ids: tools-422. Partly fixed.
+Ids: tools-422. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -10,8 +10,8 @@ It can also go the other way. If the older signature had itself been new in an e
 
 **Cause.** Such an entry cannot count as new here, so `Observing::carry` and `give` name its observers. That command then passes for an operator's word on the one signature.
 
-**Fix.** If the export has revoked and allowed the bug since the logs agreed, the import does so too, and hands it in after `observe --new`. It first checks that the evidence works here. Hosts that do not observe the bug pass it until then, as they did in the export's fleet.
+**First fix.** If the export has revoked and allowed the bug since the logs agreed, the import does so too, and hands it in after `observe --new`. It first checks that the evidence works here. Hosts that do not observe the bug pass it until then, as they did in the export's fleet.
 
-**What is left.** A fleet that detects the bug before its first import still names its observers. A `revoke` and an `allow` that no operator gave would there outweigh a later export. That was not built.
+**Fix.** A fleet that had detected the bug before its first import still named its observers. An import now [leaves such a signature alone](../decisions/import-fills-gaps.md), exits with 1, and prints the commands that sign it afresh. That replaces the first fix.
 
-**Test.** [`import_pins_a_new_signature.py`](../../testing/known-bugs/cases/upgrades/import_pins_a_new_signature.py), an expected failure.
+**Test.** [`import_pins_a_new_signature.py`](../../testing/known-bugs/cases/upgrades/import_pins_a_new_signature.py).

@@ -1,5 +1,7 @@
 # Receipts for imports
 
+**Superseded by [an import that fills in only what is undecided](import-fills-gaps.md).** The code is in commit d7b9108c.
+
 A fleet notes in its log which of an export's decisions it has weighed. An import carries only those that are news.
 
 ## The problem

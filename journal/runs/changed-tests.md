@@ -1010,3 +1010,14 @@ No second reader has checked these.
 |---|---|
 | `tls_that_is_not_followed.py` must now pass. `recording.rs` expects the note for TLS 1.2. The replay's test server has a certificate, which a real handshake needs | Awaiting a second reader |
 | `pushed_out_of_the_recording.py` now needs a flood of the attack's own kind to fail, and its old trigger is its control. `echoes.c` also reads through `syscall` | Awaiting a second reader |
+## Changes for an import that only fills in
+
+All of these await a second reader.
+
+| Change | Why it is as strict |
+|---|---|
+| About twenty cases in `upgrades/` call `follow`, where one `import` had to replace an earlier decision | It gives the commands that the import prints, and the next import must succeed. Each case expects the same final state. `restores_against_a_model.py` does the same after each loss |
+| Eight cases call `conflicts`, where an import had to yield to a later decision and succeed | The state must be the same as before, and the import must now exit with 1 exactly if it prints a conflict |
+| `third_export_observes_again.py` | An operator's own decision must hold through the import, as before. It is now replaced once the printed command is given |
+| `later_export_keeps_an_old_address.py` | It always accepted a named change. It now makes that change before it imports the earlier export |
+| `run_becomes_only_a_program_that_it_can_protect` | It gives `--protected-only`, and also checks the process id and exit status of a stock program |
