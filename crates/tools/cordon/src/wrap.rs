@@ -48,7 +48,9 @@ fn stand_ins() -> Result<tempfile::TempDir> {
     let quote = |it: &Path| shlex::try_quote(&it.to_string_lossy()).map(String::from);
     let (cordon, used) = (quote(&env::current_exe()?)?, quote(&folder.path().join(USED))?);
     for (subcommand, names) in [("cc", ["cc", "gcc"]), ("c++", ["c++", "g++"])] {
-        let script = format!(": >{used}\nexec {cordon} {subcommand} \"$@\"");
+        // Clang warns of other things than gcc. But `configure` makes warnings errors to learn what the compiler has.
+        let lenient = r#"case "$*" in *conftest*) ;; *-Werror*) set -- "$@" -Wno-error ;; esac"#;
+        let script = format!(": >{used}\n{lenient}\nexec {cordon} {subcommand} \"$@\"");
         for name in names {
             for prefix in ["", "x86_64-linux-gnu-"] {
                 write_script(&folder.path().join(format!("{prefix}{name}")), &script)?;

@@ -100,7 +100,7 @@ fn import(
         for mut build in builds {
             build.compare(session, export, &mut conflicts)?;
         }
-        imported.conflicts.append(&mut conflicts.all);
+        imported.conflicts.extend(conflicts.finish());
         let now = session.chain().services();
         imported.add(reports, |entry| {
             let both = theirs.signature_at(entry).zip(now.get(name));

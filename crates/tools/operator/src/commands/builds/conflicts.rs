@@ -31,19 +31,33 @@ pub(crate) struct Conflicts<'a> {
     import: &'a str,
     /// What every command needs to reach this fleet.
     options: &'a str,
-    /// The export's entries and this log's that have a conflict. One command covers all the entries of a bug.
-    listed: BTreeSet<(Origin, LogIndex)>,
-    pub all: Vec<Conflict>,
+    /// Each set has entries of both logs that stand for one bug.
+    ties: Vec<BTreeSet<(Origin, LogIndex)>>,
+    /// A conflict about a bug comes with the export's entry.
+    found: Vec<(Option<LogIndex>, Conflict)>,
 }
 
 impl<'a> Conflicts<'a> {
     pub fn new(service: &'a str, import: &'a str, options: &'a str) -> Self {
-        Self { service, import, options, listed: BTreeSet::new(), all: Vec::new() }
+        Self { service, import, options, ties: Vec::new(), found: Vec::new() }
     }
 
-    fn push(&mut self, what: String, commands: &[String]) {
+    /// One command covers all the entries of a bug, and a second would be refused. So each bug has only its first conflict.
+    pub fn finish(mut self) -> Vec<Conflict> {
+        let mut listed = BTreeSet::new();
+        self.found.retain(|(entry, _)| {
+            let is_first = entry.is_none_or(|it| listed.insert((Origin::Export, it)));
+            while let Some(at) = self.ties.iter().position(|it| !it.is_disjoint(&listed)) {
+                listed.append(&mut self.ties.swap_remove(at));
+            }
+            is_first
+        });
+        self.found.into_iter().map(|it| it.1).collect()
+    }
+
+    fn push(&mut self, entry: Option<LogIndex>, what: String, commands: &[String]) {
         let commands = commands.iter().map(|it| format!("cordon {it}{}", self.options)).collect();
-        self.all.push(Conflict { what: format!("{}: {what}", self.service), commands });
+        self.found.push((entry, Conflict { what: format!("{}: {what}", self.service), commands }));
     }
 
     fn observe(&self, log: &History, which: &str, observers: &Observers) -> String {
@@ -60,7 +74,7 @@ impl<'a> Conflicts<'a> {
             let what =
                 format!("it is {} here, and {} in the export", mode(is_observed), mode(only));
             let observers = if only { Observers::everyone() } else { Observers::default() };
-            self.push(what, &[self.observe(log, "", &observers)]);
+            self.push(None, what, &[self.observe(log, "", &observers)]);
         }
         let here = observers_of_new(log, name);
         let wanted = last_word_on_new(theirs, name)
@@ -68,7 +82,7 @@ impl<'a> Conflicts<'a> {
         if let Some(wanted) = wanted.filter(|it| *it != here && !is_partial(it)) {
             let [here, there] = [&here, &wanted].map(|it| describe(session, it));
             let what = format!("new signatures are observed {here}, and in the export {there}");
-            self.push(what, &[self.observe(log, " --new", &wanted)]);
+            self.push(None, what, &[self.observe(log, " --new", &wanted)]);
         }
     }
 
@@ -87,6 +101,9 @@ impl<'a> Conflicts<'a> {
             let own = Signature { build, bug: decision.ruling.signature.bug };
             let own = (finding.names.is_empty() && services.knows(own)).then_some(own);
             for here in found.map(|bug| Signature { build, bug }).chain(own) {
+                let twins = services.standing(here).map(|it| with_twins(session, it.entry));
+                let twins = twins.into_iter().flatten().map(|it| (Origin::Shared, it));
+                self.ties.push(twins.chain([(Origin::Export, decision.ruling.entry)]).collect());
                 if compared.insert(services.first_name(here)) {
                     self.add_bug(session, decision, here, own.is_none());
                 }
@@ -148,16 +165,8 @@ impl<'a> Conflicts<'a> {
             }
             _ => return,
         };
-        let twins = ours.into_iter().flat_map(|it| with_twins(session, it.entry));
-        let entries = twins.map(|it| (Origin::Shared, it)).chain([(Origin::Export, entry)]);
-        let entries = BTreeSet::from_iter(entries);
-        if self.listed.is_disjoint(&entries) {
-            let ([here, there], name) = (both, bug.short_name());
-            self.push(
-                format!("bug {name} is {here} here, and the export's entry {entry} is {there}"),
-                &commands,
-            );
-        }
-        self.listed.extend(entries);
+        let ([here, there], name) = (both, bug.short_name());
+        let what = format!("bug {name} is {here} here, and the export's entry {entry} is {there}");
+        self.push(Some(entry), what, &commands);
     }
 }

@@ -50,6 +50,8 @@ pub(super) struct Observation {
     pub observers: Observers,
     /// Whether the signature only went by `observe --new`, or by the lack of one.
     pub follows_new: bool,
+    /// Whether operators have named this very bug's observers, even as nobody.
+    pub is_named: bool,
 }
 
 impl Observation {
@@ -58,7 +60,7 @@ impl Observation {
         let new = services.observations(signature.build).and_then(|it| it.new.as_ref());
         let follows_new =
             services.named_observers(signature).is_none() && new.is_none_or(|it| it.1 == observers);
-        Self { observers, follows_new }
+        Self { observers, follows_new, is_named: services.named_observers(signature).is_some() }
     }
 }
 

@@ -66,8 +66,11 @@ impl Findings {
         let is_first = shared.all(|it| it.1.module == *module);
         let with_finding = |mut decision: Decision| {
             let mut finding = self.finding(&decision, is_first && decision.is_pending);
-            if let (Origin::Export, Some(export), Some(Observation { observers, follows_new })) =
-                (decision.origin, export, &mut decision.observation)
+            if let (
+                Origin::Export,
+                Some(export),
+                Some(Observation { observers, follows_new, .. }),
+            ) = (decision.origin, export, &mut decision.observation)
             {
                 *observers =
                     translate(observers, export.history.chain.fleet(), session.chain().fleet());

@@ -113,7 +113,7 @@ impl Observing {
         bugs: &BTreeMap<BugId, Observation>,
     ) -> Result<()> {
         let awaited = self.awaited();
-        for (&bug, Observation { observers, follows_new }) in bugs {
+        for (&bug, Observation { observers, follows_new, is_named }) in bugs {
             let (log, signature) = (session.history(), Signature { build, bug });
             let services = log.chain.services();
             let entry = match services.standing(signature) {
@@ -146,7 +146,9 @@ impl Observing {
                         // It would no longer follow `observe off --new`, so the operator must choose.
                         || (self.is_import && entry.is_some() && services.observers(signature).is_none())
                 }
-                false if observers.is_nobody() && !self.is_import => outcome.is_nobody(),
+                false if observers.is_nobody() && !(self.is_import && *is_named) => {
+                    outcome.is_nobody()
+                }
                 // A later `observe off --new` must not enforce it.
                 false => services.named_observers(signature) == Some(observers),
             };
