@@ -1021,3 +1021,4 @@ All of these await a second reader.
 | `third_export_observes_again.py` | An operator's own decision must hold through the import, as before. It is now replaced once the printed command is given |
 | `later_export_keeps_an_old_address.py` | It always accepted a named change. It now makes that change before it imports the earlier export |
 | `run_becomes_only_a_program_that_it_can_protect` | It gives `--protected-only`, and also checks the process id and exit status of a stock program |
+| `a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet` | It still compares the whole log after an import, which no longer ends with a receipt |

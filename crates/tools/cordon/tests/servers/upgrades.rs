@@ -260,7 +260,7 @@ fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
     other.operate(&format!("import {}", fleet.lab.dir().join("export").display()));
     other.operate("status --wait");
     check(&other, DETECTOR);
-    assert_eq!(kinds(&other), ["bar", "signature", "add_build"]);
+    assert_eq!(kinds(&other), ["bar", "signature"]);
 
     // The imported revocation follows an edit by the export's evidence, which is then needed no longer.
     write_new_version(&other, &[MOVE_GREET]);
