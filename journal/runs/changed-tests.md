@@ -1010,6 +1010,7 @@ No second reader has checked these.
 |---|---|
 | `tls_that_is_not_followed.py` must now pass. `recording.rs` expects the note for TLS 1.2. The replay's test server has a certificate, which a real handshake needs | Awaiting a second reader |
 | `pushed_out_of_the_recording.py` now needs a flood of the attack's own kind to fail, and its old trigger is its control. `echoes.c` also reads through `syscall` | Awaiting a second reader |
+
 ## Changes for an import that only fills in
 
 All of these await a second reader.
