@@ -105,7 +105,8 @@ class Model:
 
     def agrees(self):
         self.servers = self.servers or {build: linked_server(self.host, build) for build in self.builds}
-        return eventually(lambda: not any(self.disagreements())) or say(*self.disagreements(), self.fleet.command("log"))
+        is_agreed = eventually(lambda: not any(self.disagreements()))
+        return is_agreed or say(*self.disagreements(), self.fleet.command("log"))
 
     def survives(self, steps):
         return all(getattr(self, step)() or self.agrees() for step in steps)
