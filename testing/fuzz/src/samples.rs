@@ -342,6 +342,8 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::WantTallies(Default::default()),
         Message::Tallies(Default::default(), Default::default()),
         Message::DiskFailing(1),
+        Message::WantHarms(1),
+        Message::Harms(1, Vec::new()),
         Message::Leaving { nonce: 1, within: std::time::Duration::from_secs(60) },
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),

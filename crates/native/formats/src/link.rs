@@ -3,6 +3,7 @@
 //! A frame is four bytes of length, little-endian, and then a message. The sidecar begins with a
 //! [`Hello`]. A sidecar outlives upgrades of its agent, so add variants only at the end.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -20,6 +21,9 @@ use crate::transcript::TRANSCRIPT_BYTES_MAX;
 pub const FRAME_BYTES_MAX: usize = TRANSCRIPT_BYTES_MAX + 1024;
 /// The most counts in one message.
 pub const COUNTS_MAX: usize = 256;
+/// The most calls in a crash's stack, and the longest name of each one's function or file.
+pub const CRASH_FRAMES_MAX: usize = 24;
+const CRASH_TEXT_BYTES_MAX: usize = 160;
 /// How often a sidecar says that its server is not paused.
 pub const SIGN_OF_LIFE_EVERY: std::time::Duration = std::time::Duration::from_secs(2);
 
@@ -123,6 +127,62 @@ pub struct Count {
     pub client: Option<SocketAddr>,
 }
 
+/// A signal has ended one of a server's processes, for something that the process did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crash {
+    pub signal: String,
+    /// The innermost call comes first.
+    pub stack: Vec<Frame>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    /// Absent if the file has no symbol for it.
+    pub function: Option<String>,
+    /// The base name of the program or library.
+    pub file: String,
+    /// The address in that file, as `addr2line` takes it.
+    pub address: u64,
+}
+
+fn cut(text: &str) -> String {
+    text[..text.floor_char_boundary(CRASH_TEXT_BYTES_MAX)].to_owned()
+}
+
+impl Crash {
+    /// Cuts what a sidecar has sent down to what an honest one sends.
+    pub fn bounded(self) -> Self {
+        let frames = self.stack.iter().take(CRASH_FRAMES_MAX);
+        let stack = frames.map(|it| Frame::new(it.function.as_deref(), &it.file, it.address));
+        Self { signal: cut(&self.signal), stack: stack.collect() }
+    }
+
+    /// Leaves out the C library, which has the calls that raise a signal, and those that start a thread.
+    pub fn own_frames(&self) -> impl Iterator<Item = &Frame> {
+        self.stack.iter().filter(|it| !it.file.starts_with("libc.so"))
+    }
+}
+
+impl Frame {
+    pub fn new(function: Option<&str>, file: &str, address: u64) -> Self {
+        Self { function: function.map(cut), file: cut(file), address }
+    }
+
+    pub fn short(&self) -> String {
+        self.function.clone().unwrap_or_else(|| self.to_string())
+    }
+}
+
+impl fmt::Display for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { function, file, address } = self;
+        match function {
+            Some(function) => write!(f, "{function} ({file}+{address:#x})"),
+            None => write!(f, "{file}+{address:#x}"),
+        }
+    }
+}
+
 /// What a server enforces now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Armed {
@@ -143,6 +203,7 @@ pub enum ToAgent {
     Transcript(Bytes),
     /// The server has ended. If the socket closes without this, the sidecar was killed.
     Ended,
+    Crash(Crash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

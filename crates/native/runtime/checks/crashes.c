@@ -77,6 +77,7 @@ void cordon_check_crash(int number, const void *context, bool is_fatal) {
 }
 
 void cordon_check_recovery(const void *context) {
+    if (!context) cordon_withdraw_crash();
     if (!pending.site) return;
     /* The same access can succeed if the handler has mapped its page. A null pointer or a division cannot. */
     bool tries_again = context && digest_of(registers_of(context)) == registers_at_crash;

@@ -219,6 +219,18 @@ bool cordon_stack_enlarge(void) {
     return false;
 }
 
+const char *cordon_stack_unused_room(const char *low, const void *frame) {
+    const char *first = NULL;
+    for (uint32_t at = cordon_variables ? cordon_variables->count : 0; at-- && cordon_variables->list[at].frame <= frame;) {
+        const struct variable_frame *record = &cordon_variables->list[at];
+        const struct cordon_variable *array = record->layout;
+        if (record->frame != frame || !record->storage || is_gap(record) || array[1].key || !array[1].bytes) continue;
+        const char *room = record->storage + array->offset + cordon_padded_bytes(array->bytes);
+        if (room >= low && (!first || room < first)) first = room;
+    }
+    return first;
+}
+
 /* Later frames' records go too. They can remain only if the program switches between stacks. */
 static __attribute__((noinline)) COLD_ENTRY void leave_any(const void *frame) {
     struct variables *own = cordon_variables;

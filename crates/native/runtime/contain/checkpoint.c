@@ -9,6 +9,7 @@
 
 #include "../record/descriptors.h"
 #include "cordon_runtime.h"
+#include "cordon_units.h"
 #include "undo.h"
 
 __thread struct undo cordon_undo;
@@ -38,7 +39,13 @@ static void save_frame(const void *low, const struct frame *frame) {
     cordon_undo.fresh_stack_end = low;
     if (cordon_undo.checkpoint.stack_end < (const char *)low) cordon_undo.checkpoint.stack_end = low;
     char *start = cordon_undo_log.cursor;
-    cordon_undo_save(low, (const char *)(frame + 1) - (const char *)low);
+    const char *from = low, *end = (const char *)(frame + 1);
+    /* A room holds nothing until its array grows, and each store to it is then logged by itself. */
+    for (const char *room; end - from > CORDON_ROOM_BYTES && (room = cordon_stack_unused_room(from, &frame->return_address));) {
+        cordon_undo_save(from, room - from);
+        from = room + CORDON_ROOM_BYTES;
+    }
+    cordon_undo_save(from, end - from);
     cordon_undo.saved_frame = (struct saved_frame){low, frame, {start, cordon_undo_log.cursor}};
     cordon_watch_return(frame);
 }

@@ -4,6 +4,7 @@
 
 #include "../base/next.h"
 #include "../record/descriptors.h"
+#include "../judge/judge.h"
 #include "undo.h"
 
 /* On x86-64 the kernel passes all three arguments to every handler. */
@@ -39,7 +40,9 @@ static bool is_entry(sighandler_t installed) { return entry_of(installed) < ENTR
 /* This stands for SIG_DFL. */
 static void on_unhandled(int number, siginfo_t *information, void *context);
 
-static bool is_crash(int number) { return number == SIGSEGV || number == SIGFPE; }
+/* The checks can name the first two. The others are only reported, and so only watched under `cordon run`. */
+static bool is_checked(int number) { return number == SIGSEGV || number == SIGFPE; }
+static bool is_crash(int number) { return is_checked(number) || (cordon_table && (number == SIGABRT || number == SIGBUS || number == SIGILL)); }
 
 /* The checks must see a crash even if the program has no handler for it. */
 static void watch_crash(int number) {
@@ -51,8 +54,8 @@ static void watch_crash(int number) {
 }
 
 __attribute__((constructor(101))) static void watch_crashes(void) {
-    watch_crash(SIGSEGV);
-    watch_crash(SIGFPE);
+    for (int number = 1; number < NSIG; number++)
+        if (is_crash(number)) watch_crash(number);
 }
 
 void cordon_guard_broken_pipes(void) {
@@ -87,21 +90,25 @@ static void run_handler(handler own, int number, siginfo_t *information, void *c
 }
 
 static void deliver(handler own, int number, siginfo_t *information, void *context) {
-    bool is_caused = is_crash(number) && information->si_code > 0;
-    if (is_crash(number)) {
-        watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
+    const bool is_caused = is_crash(number) && information->si_code > 0;
+    if (is_crash(number)) watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
+    if (is_checked(number)) {
         cordon_undo.crash_mask = &((ucontext_t *)context)->uc_sigmask;
         cordon_check_crash(number, is_caused ? context : NULL, !own);
         cordon_undo.crash_mask = NULL;
-        if (!own) return crash_by_default(number, !is_caused);
     }
+    /* An operator or a supervisor may send the same signals. */
+    if (is_caused || (is_crash(number) && cordon_table && information->si_pid == getpid())) cordon_report_crash(number, context, !own);
+    if (is_crash(number) && !own) return crash_by_default(number, !is_caused || (number == SIGBUS && information->si_code == BUS_MCEERR_AO));
     if (!own) {
         /* This is SIGPIPE, just after the system call that has the descriptor as its first argument. */
         if (!cordon_was_cut((int)((ucontext_t *)context)->uc_mcontext.gregs[REG_RDI])) crash_by_default(number, true);
         return;
     }
     run_handler(own, number, information, context);
-    if (is_caused) cordon_check_recovery(context);
+    /* `abort` ends the process even if the handler returns, and so does a crash whose default action is back. */
+    if (is_crash(number) && number != SIGABRT && cordon_table && cordon_has_crash_handler(number)) cordon_withdraw_crash();
+    if (is_caused && is_checked(number)) cordon_check_recovery(context);
 }
 
 __attribute__((used)) static void on_signal(int number, siginfo_t *information, void *context, unsigned entry) {

@@ -11,10 +11,10 @@
 #include <signal.h>
 #include <stdio.h>
 
+#include "../base/registers.h"
 #include "../log/log.h"
 #include "cordon_runtime.h"
 #include "owner.h"
-#include "registers.h"
 
 enum {
     /* Each read of a batch peeks at its client's earlier bytes again, and a repeated run may spin on one that fails. */

@@ -41,6 +41,9 @@ extern __thread const char *cordon_misused;
 extern __thread const char *cordon_emptied;
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
 bool cordon_stack_enlarge(void);
+/* The first room in a running function's frame, from `low` on, that no array has grown into, or null. It has CORDON_ROOM_BYTES.
+ * `frame` is the address of the function's return address. */
+const char *cordon_stack_unused_room(const char *low, const void *frame);
 /* Whether the address is in the runtime's heap, and not another allocator's. */
 bool cordon_is_on_heap(const void *address);
 /* Gives their own bounds back to the arrays and blocks that this thread has enlarged. */
@@ -132,6 +135,10 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault);
 extern __thread bool cordon_may_recover;
 /* Whether this fault would go ahead unreported. Asking has no effect. */
 bool cordon_tolerates(const struct cordon_fault *fault);
+/* Tells the agent of a crash, from its signal's handler. Unless `is_fatal`, the program's own handler comes next, and the
+ * second call follows if that returns or jumps. */
+void cordon_report_crash(int number, const void *context, bool is_fatal);
+void cordon_withdraw_crash(void);
 
 /* ---- contain/ */
 

@@ -22,6 +22,7 @@ enum {
     CORDON_TALLIES = 2048,
     CORDON_REPORTS = 32,
     CORDON_STOPS = 48,
+    CORDON_CRASH_FRAMES_MAX = 24,
 };
 
 enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2, CORDON_RECORDED = 4 };
@@ -72,7 +73,27 @@ struct cordon_stop {
 };
 
 /* The sidecar marks a report as TAKEN once the agent has tried its last client's input. */
-enum cordon_report_state { CORDON_FREE = 0, CORDON_WRITING = 1, CORDON_READY = 2, CORDON_TAKEN = 3 };
+enum cordon_report_state {
+    CORDON_FREE = 0,
+    CORDON_WRITING = 1,
+    CORDON_READY = 2,
+    CORDON_TAKEN = 3,
+    /* The slot has a `struct cordon_crash` in place of a transcript, and the process's id in `tally`. With the first, the
+     * program's own handler may yet recover. */
+    CORDON_CRASHING = 4,
+    CORDON_CRASHED = 5,
+};
+
+struct cordon_crash {
+    uint64_t started_s; /* The date on which the process loaded its program. */
+    uint32_t signal;
+    uint32_t frame_count;
+    /* The innermost comes first. */
+    struct cordon_crash_frame {
+        uint64_t address; /* As the file's own symbols count it. */
+        char path[504];
+    } frames[CORDON_CRASH_FRAMES_MAX];
+};
 
 struct cordon_report {
     _Atomic uint32_t state;

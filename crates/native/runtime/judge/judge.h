@@ -15,6 +15,8 @@ extern struct cordon_mailbox *cordon_mailbox;
 extern bool cordon_has_private_mailbox;
 bool cordon_is_detector(const struct cordon_rules *rules);
 
+/* Wakes the sidecar. */
+void cordon_ring(void);
 /* Counts an outcome of the fault, for the agent's log and metrics. `client` is null unless a stopped request's is certain. */
 void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome, const struct sockaddr_storage *client);
 /* Hands the fault and the recent input to the sidecar, unless that was done a moment ago. */

@@ -22,7 +22,7 @@ static const uint64_t REPORT_AGAIN_NS = 2ULL * SECOND_NS;
 /* Five attacks a second wake the sidecar, which is half of what the agent gives records to. */
 static const uint64_t RING_COST_NS = SECOND_NS / 5;
 
-static void ring(void) {
+void cordon_ring(void) {
     cordon_mailbox->doorbell++;
     kernel(SYS_futex, (long)&cordon_mailbox->doorbell, FUTEX_WAKE, INT_MAX, 0);
 }
@@ -107,7 +107,7 @@ void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome,
         if (atomic_compare_exchange_strong(&tally->counts[outcome], &(uint32_t){count - 1}, count)) break;
         if (stop) atomic_compare_exchange_strong(&stop->last, &(uint32_t){count}, count - 1);
     }
-    if (count == 1 || (is_stopped && may_ring())) ring();
+    if (count == 1 || (is_stopped && may_ring())) cordon_ring();
 }
 
 /* A report that has been taken does not count, since its search may be long and futile. */
@@ -136,7 +136,7 @@ void cordon_report(const struct cordon_fault *fault) {
         report->tally = tally - cordon_mailbox->tallies;
         report->length = cordon_record_copy(cordon_mailbox->transcripts[i], CORDON_TRANSCRIPT_BYTES_MAX);
         report->state = CORDON_READY;
-        ring();
+        cordon_ring();
         return;
     }
     tally->report_after_ns = 0;

@@ -38,6 +38,13 @@ pub const RECORDED: u32 = 4;
 pub const FREE: u32 = 0;
 pub const READY: u32 = 2;
 pub const TAKEN: u32 = 3;
+/// The slot has a crash in place of a transcript, and its process's id in `tally`. With the first, the program's own
+/// handler may yet recover.
+pub const CRASHING: u32 = 4;
+pub const CRASHED: u32 = 5;
+/// The sizes of `struct cordon_crash_frame` and `struct cordon_crash`.
+pub const CRASH_FRAME_BYTES: usize = 512;
+pub const CRASH_BYTES: usize = 16 + cordon_native::link::CRASH_FRAMES_MAX * CRASH_FRAME_BYTES;
 
 #[repr(C)]
 pub struct SharedBytes<const N: usize>(pub [AtomicU8; N]);
@@ -108,7 +115,7 @@ pub struct Stop {
 
 #[repr(C)]
 pub struct Report {
-    /// It is [`FREE`], [`READY`] or [`TAKEN`], or else the server is writing the report.
+    /// It is [`FREE`], [`READY`], [`TAKEN`], [`CRASHING`] or [`CRASHED`], or else the server is writing the report.
     pub state: AtomicU32,
     /// The index of the fault's tally.
     pub tally: AtomicU32,
@@ -206,6 +213,10 @@ mod tests {
             ("CORDON_FREE", FREE as usize),
             ("CORDON_READY", READY as usize),
             ("CORDON_TAKEN", TAKEN as usize),
+            ("CORDON_CRASHING", CRASHING as usize),
+            ("CORDON_CRASHED", CRASHED as usize),
+            ("sizeof(struct cordon_crash_frame)", CRASH_FRAME_BYTES),
+            ("sizeof(struct cordon_crash)", CRASH_BYTES),
             ("CORDON_BLOCKED", Outcome::Blocked as usize),
             ("CORDON_REWOUND", Outcome::Rewound as usize),
             ("CORDON_RECOVERED", Outcome::Recovered as usize),

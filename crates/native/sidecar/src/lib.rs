@@ -11,6 +11,7 @@
 //! one, and ends with the server. A standby replaces it if it is killed, and the server starts another
 //! if both are. `journal/decisions/arming.md` gives the other designs.
 
+mod crashes;
 mod foster;
 mod layout;
 mod mailbox;

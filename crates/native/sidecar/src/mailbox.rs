@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, fence};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cordon_native::link::{COUNTS_MAX, Count, Outcome};
+use cordon_native::link::{COUNTS_MAX, Count, Crash, Outcome};
 use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, memfd_create};
 use rustix::io::Errno;
@@ -20,8 +20,11 @@ use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TAKEN, TALLIES, ToldFile};
-use crate::processes;
+use crate::layout::{
+    CRASH_BYTES, CRASHED, CRASHING, FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, Report, TAKEN,
+    TALLIES, ToldFile,
+};
+use crate::{crashes, processes};
 
 pub struct Mailbox {
     file: File,
@@ -218,11 +221,37 @@ impl Mailbox {
         self.shared
             .reports
             .each_ref()
-            .map(|it| ![FREE, READY, TAKEN].contains(&it.state.load(SeqCst)))
+            .map(|it| ![FREE, READY, TAKEN, CRASHED].contains(&it.state.load(SeqCst)))
     }
 
     pub fn has_report(&self) -> bool {
         self.reports_after(0).next().is_some()
+    }
+
+    /// Takes each crash whose process has ended in its handler for certain. Returns whether any other is left.
+    pub fn settle_crashes(&self) -> bool {
+        let is_left = |report: &&Report| {
+            processes::is_running(report.tally.load(SeqCst))
+                || report.state.compare_exchange(CRASHING, CRASHED, SeqCst, SeqCst).is_err()
+        };
+        let noted = self.shared.reports.iter().filter(|it| it.state.load(SeqCst) == CRASHING);
+        noted.filter(is_left).count() > 0
+    }
+
+    pub fn has_crash(&self) -> bool {
+        self.shared.reports.iter().any(|it| [CRASHING, CRASHED].contains(&it.state.load(SeqCst)))
+    }
+
+    /// Frees the slots of those that it returns.
+    pub fn take_crashes(&self) -> Vec<Crash> {
+        let take = |slot| {
+            let mut record = [0; CRASH_BYTES];
+            let read = self.file.read_exact_at(&mut record, transcript_offset(slot));
+            self.free(slot);
+            read.ok().map(|()| crashes::describe(&record))
+        };
+        let has_crash = |&slot: &usize| self.shared.reports[slot].state.load(SeqCst) == CRASHED;
+        (0..REPORTS).filter(has_crash).filter_map(take).collect()
     }
 
     /// The finished reports, starting after the slot `last`, so that every slot has its turn.

@@ -5,7 +5,8 @@ use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 
 use crate::layout::{MAILBOX_DESCRIPTOR, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR};
 
@@ -53,6 +54,12 @@ pub fn lacks_table(pid: u32) -> bool {
     let lacks = |maps: Vec<u8>| !String::from_utf8_lossy(&maps).contains(TABLE_LINK);
     !spare.is_ok_and(|it| it.as_os_str() == TABLE_LINK)
         && std::fs::read(format!("/proc/{pid}/maps")).is_ok_and(lacks)
+}
+
+pub fn is_running(pid: u32) -> bool {
+    let exists = |it| test_kill_process(it) != Err(Errno::SRCH);
+    Pid::from_raw((pid as i32).max(0)).is_some_and(exists)
+        && field(pid, 0).is_none_or(|it| it != "Z")
 }
 
 pub fn parent(pid: u32) -> Option<u32> {

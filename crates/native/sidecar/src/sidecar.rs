@@ -464,6 +464,7 @@ impl Shared {
         let (mut unfinished_since, mut unsent) = ([None; REPORTS], None);
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
+            let awaits_crash = self.mailbox.settle_crashes();
             self.free_abandoned_slots(&mut unfinished_since);
             let (stream, mut messages) = self.news(&mut last_slot);
             if messages.iter().any(|it| !counts_in(it).is_empty()) {
@@ -476,7 +477,10 @@ impl Shared {
                     messages.push(ToAgent::Counts(self.mailbox.new_counts()));
                 }
             }
-            let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
+            let is_done = has_ended
+                && !self.mailbox.has_report()
+                && !self.mailbox.has_crash()
+                && !self.mailbox.has_new_counts();
             // The agent then closes the connection, and the next one names the new program.
             let is_replaced = self.follow_execution(&mut executable, &mut workers);
             messages.extend((is_done || is_replaced).then_some(ToAgent::Ended));
@@ -499,7 +503,8 @@ impl Shared {
             }
             thread::sleep(PAUSE_BETWEEN_ROUNDS);
             // Nothing rings when the agent has read its messages, and a restart of the unit may be waiting.
-            self.mailbox.wait(rings, if has_ended { RECONNECT_EVERY } else { TICK });
+            self.mailbox
+                .wait(rings, if has_ended || awaits_crash { RECONNECT_EVERY } else { TICK });
         }
     }
 
@@ -564,6 +569,7 @@ impl Shared {
             if owes_sign_of_life && processes::can_detect(pid) {
                 messages.push(ToAgent::Counts(Vec::new()));
             }
+            messages.extend(self.mailbox.take_crashes().into_iter().map(ToAgent::Crash));
             let counts = self.mailbox.new_counts();
             messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
         }

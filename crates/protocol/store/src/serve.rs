@@ -68,6 +68,7 @@ impl<D: Disk> Reader<'_, D> {
             | Query::Timeline(_)
             | Query::Activity
             | Query::Census(..)
+            | Query::Harms(_)
             | Query::Stops { .. }
             | Query::Tallies(_)
             | Query::Times(_) => {

@@ -10,14 +10,16 @@ use crate::clock::thread_time;
 use crate::engine::Engine;
 use crate::guard::programs::chunk_of;
 use crate::locks::lock_mutex;
-use crate::servers::census::census;
+use crate::servers::census::{census, harms};
 use crate::shared::Agent;
 
 impl Engine {
     /// Carries out [`cordon_host::Action::Serve`].
     pub(super) fn serve(&mut self, cx: Context, to: HostId, query: Query) -> Option<Input> {
-        let is_in_memory =
-            matches!(query, Query::Activity | Query::Census(..) | Query::Stops { .. });
+        let is_in_memory = matches!(
+            query,
+            Query::Activity | Query::Census(..) | Query::Harms(_) | Query::Stops { .. }
+        );
         let (roster, height) = (cx.chain.fleet().id(), cx.chain.height());
         let serve = move |agent: &Agent| {
             let began = thread_time();
@@ -58,9 +60,11 @@ pub(super) fn answer(
         Query::Census(nonce, Some(_)) if agent.metrics.disk_failing.get() > 0 => {
             Some(Message::DiskFailing(nonce))
         }
-        Query::Census(nonce, Some(presence)) => {
-            Some(Message::State(nonce, *presence, census(agent)))
-        }
+        Query::Census(nonce, Some(presence)) => Some(match harms(agent) {
+            harms if harms.is_empty() => Message::State(nonce, *presence, census(agent)),
+            harms => Message::Harms(nonce, harms),
+        }),
+        Query::Harms(nonce) => Some(Message::Harms(nonce, harms(agent))),
         Query::Census(nonce, None) => Some(Message::Census(nonce, census(agent))),
         Query::Stops { started_us, first } => {
             let records = lock_mutex(&agent.servers.stops);

@@ -8,7 +8,7 @@ use crate::clock::wall_clock;
 use crate::engine::Engine;
 use crate::locks::lock_mutex;
 use crate::servers::can_get_signatures;
-use crate::servers::election::{RECEIVERS, post, share_an_election};
+use crate::servers::election::{AFTER_CRASH, RECEIVERS, post, share_an_election};
 
 impl Engine {
     pub(super) fn on_beacons(&mut self, host: &Host, from: HostId, beacons: Vec<Beacon>) {
@@ -17,9 +17,10 @@ impl Engine {
         }
         let (now, chain) = (self.now(), host.chain());
         let enrolled = beacons.into_iter().filter(|beacon| {
-            let name = beacon.service.split_once('/').map_or(&*beacon.service, |it| it.0);
+            let given = beacon.service.strip_suffix(AFTER_CRASH).unwrap_or(&beacon.service);
+            let name = given.split_once('/').map_or(given, |it| it.0);
             let mut builds = chain.services().enrolled(name);
-            builds.any(|(id, _)| beacon.service == name || beacon.service == post(name, Some(id)))
+            builds.any(|(id, _)| given == name || given == post(name, Some(id)))
         });
         let better = lock_mutex(&self.agent.servers.election).on_beacons(now, enrolled);
         if !better.is_empty() {

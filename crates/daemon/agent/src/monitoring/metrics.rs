@@ -177,7 +177,7 @@ impl Metrics {
         }
         registry.register("signature_blocks", "Requests that a signature blocked", by_signature);
         // Prometheus would miss a first ended worker, if the series began with it.
-        for outcome in ["worker_ended", "ran_on"] {
+        for outcome in ["worker_ended", "ran_on", "crashed"] {
             services.iter().for_each(|(name, _)| self.on_server_fault(name, outcome, 0));
         }
         register_protocol(&mut registry, status, member);

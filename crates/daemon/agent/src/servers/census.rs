@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use cordon_host::{Census, CensusRow};
+use cordon_host::{Census, CensusRow, Harm};
 use cordon_ledger::Time;
 
+use crate::clock::wall_clock_us;
 use crate::locks::lock_mutex;
 use crate::servers::{can_get_signatures, can_replay};
 use crate::shared::Agent;
@@ -49,4 +50,10 @@ pub(crate) fn census(agent: &Agent) -> Census {
         version: env!("CARGO_PKG_VERSION").into(),
         rows: rows.take(Census::ROWS_MAX).collect(),
     }
+}
+
+/// What attacks have lately done to this host's servers.
+pub(crate) fn harms(agent: &Agent) -> Vec<Harm> {
+    lock_mutex(&agent.servers.stops)
+        .harms_since(wall_clock_us().saturating_sub(Harm::COUNTS_FOR_US))
 }

@@ -24,8 +24,8 @@ impl Group {
         self.spend_line(agent, false)
     }
 
-    /// Ended workers have an allowance of their own, because a flood of attacks uses up the other.
-    fn spend_line(&self, agent: &Agent, is_end: bool) -> bool {
+    /// Ended and crashed workers have an allowance of their own, because a flood of attacks uses up the other.
+    pub(super) fn spend_line(&self, agent: &Agent, is_end: bool) -> bool {
         let account = (self.user, agent.label(&self.service).to_owned(), is_end);
         let mut accounts = lock_mutex(&agent.servers.log_lines);
         let lines = accounts.entry(account).or_insert(RateLimiter::new(SERVER_LINES_BURST));

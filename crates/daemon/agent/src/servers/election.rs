@@ -48,6 +48,17 @@ pub(crate) fn post(service: &str, build: Option<BuildId>) -> String {
     build.map_or_else(|| service.to_owned(), |build| format!("{service}/{}", build.0))
 }
 
+/// The name under which a server also stands after a crash. Only the volunteers of that election detect, so that an attack
+/// which crashes every server slows down two more at most.
+pub(crate) fn after_crash(post: &str) -> String {
+    format!("{post}{AFTER_CRASH}")
+}
+
+/// No service's name has this.
+pub(crate) const AFTER_CRASH: char = '!';
+/// Many hosts may crash and volunteer at once, so each waits this long for a better one's beacon.
+const CRASH_VOLUNTEER_WAIT: Duration = Duration::from_millis(700);
+
 /// Whether two hosts exchange beacons. Links prove the sender, so a liar can reach only its own half.
 pub(crate) fn share_an_election(one: HostId, other: HostId) -> bool {
     one.0 % 2 == other.0 % 2
@@ -91,6 +102,9 @@ struct Candidacy {
     ticket: Option<u64>,
     salt: u64,
     is_chosen: bool,
+    /// When it was chosen, and whether that is long enough ago for a server that has crashed.
+    chosen_at: Option<Time>,
+    is_settled: bool,
     renew_at: Time,
     /// Since when this host has been fit, and the best beacon that it knows has not.
     outranks_since: Option<Time>,
@@ -143,6 +157,9 @@ impl Election {
     /// A host that has only just stood counts as chosen unless it has heard a beacon. The first server
     /// of a service therefore detects from its first request.
     pub fn is_chosen(&self, service: &str) -> bool {
+        if service.ends_with(AFTER_CRASH) {
+            return self.candidacies.get(service).is_some_and(|it| it.is_settled);
+        }
         self.candidacies.get(service).map_or(!self.heard.contains_key(service), |it| it.is_chosen)
     }
 
@@ -247,7 +264,10 @@ impl Election {
         let turn = VOLUNTEER_WITHIN.mul_f64(drawn as f64 / u64::MAX as f64);
         let volunteers = rival.is_none_or(|rival| rival.until + turn <= now);
         // At the end of its term a detector carries on until it hears of another.
-        own.is_chosen = ticket <= u64::MAX / SHARE || volunteers || (own.is_chosen && is_lowest);
+        let is_drawn = ticket <= u64::MAX / SHARE && !service.ends_with(AFTER_CRASH);
+        own.is_chosen = is_drawn || volunteers || (own.is_chosen && is_lowest);
+        own.chosen_at = own.is_chosen.then(|| own.chosen_at.unwrap_or(now));
+        own.is_settled = own.chosen_at.is_some_and(|at| at + CRASH_VOLUNTEER_WAIT <= now);
         let waits_for_successor = rival.is_some_and(|rival| rival.until <= now) && !volunteers;
         let is_due = rival.is_some() || own.renew_at <= now;
         if own.is_chosen && is_lowest && is_due && !waits_for_successor {

@@ -78,3 +78,6 @@ pub const STOP_OPEN_FOR: Duration = Duration::from_millis(1500);
 
 /// How long a revocation waits for its table's file. It must reach the servers in 2 s, even if the disk hangs.
 pub const LIFT_WAIT_MAX: Duration = Duration::from_millis(500);
+
+/// How long after its last crash a server may detect for that reason.
+pub const CRASH_WARNS_FOR: Duration = Duration::from_secs(600);

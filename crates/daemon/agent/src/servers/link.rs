@@ -24,7 +24,7 @@ use crate::servers::limits::{
     SERVER_FRAME_TIMEOUT, SERVERS_MAX, SERVERS_PER_USER_MAX, SMALL_SERVER_FRAME_BYTES_MAX,
 };
 use crate::servers::repeats::Repeats;
-use crate::servers::{Group, Server, reports};
+use crate::servers::{Group, Server, crashes, reports};
 use crate::shared::Agent;
 
 /// A sidecar that is refused has this long to say which server it has. Ten at most are waited for at a time.
@@ -205,6 +205,7 @@ async fn read_from_sidecar(
             ToAgent::Transcript(bytes) => {
                 wanted.take().map_or_else(|| asked_for(&mut report), Ok)?.send(bytes).ok();
             }
+            ToAgent::Crash(crash) => crashes::record(agent, id, group, crash),
             ToAgent::Ended => return Ok(()),
         }
         user.pay_for_message(agent.started.elapsed()).await;

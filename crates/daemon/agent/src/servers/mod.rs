@@ -6,6 +6,7 @@
 
 pub mod census;
 mod counts;
+mod crashes;
 pub mod election;
 mod limits;
 mod link;
@@ -112,6 +113,7 @@ pub(crate) struct Servers {
     /// The tables that lift or block more than those do.
     unsaved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
+    warnings: Mutex<crashes::Warnings>,
     pub stops: Mutex<stops::Stops>,
     /// The attacks that have no record yet, each with its server's number. Further ones are dropped when it is full.
     early_stops: Mutex<Vec<EarlyStop>>,
@@ -158,6 +160,7 @@ impl Servers {
             log_lines: Mutex::default(),
             stops: Mutex::new(stops::Stops::load(config.data.join("stops"), started_us)),
             early_stops: Mutex::default(),
+            warnings: Mutex::default(),
             has_new_stop: Notify::new(),
             stops_changed: Notify::new(),
             saving_stops: Mutex::default(),

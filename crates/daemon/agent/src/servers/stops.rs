@@ -5,12 +5,12 @@
 //! A server counts a stopped fault first, and how it was contained afterwards. So a record stays open for
 //! a moment, and operators get it only once it is closed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cordon_host::{Containment, Stop};
+use cordon_host::{Containment, Harm, Stop};
 use cordon_ledger::Time;
 use cordon_native::BugName;
 
@@ -164,6 +164,23 @@ impl Stops {
     /// The open records, newest first.
     fn open(&mut self, now: Time) -> impl Iterator<Item = &mut Kept> {
         self.kept.iter_mut().rev().take_while(move |it| it.closes > now)
+    }
+
+    /// Sums up the kept records of harm from this date on.
+    pub(super) fn harms_since(&self, since_us: u64) -> Vec<Harm> {
+        let mut harms = BTreeMap::new();
+        for Kept { stop, .. } in self.kept.iter().filter(|it| it.stop.at_us >= since_us) {
+            let Some((detail, kind)) = stop.detail.as_ref().and_then(|it| Some((it, it.harm()?)))
+            else {
+                continue;
+            };
+            let none = Harm { service: stop.service, kind, count: 0, function: None };
+            let harm = harms.entry((stop.service, kind)).or_insert(none);
+            harm.count = harm.count.saturating_add(stop.count);
+            harm.function = detail.function.clone().or(harm.function.take());
+        }
+        // The newest builds matter most.
+        harms.into_values().rev().take(Harm::LIST_MAX).collect()
     }
 
     /// How many records have been closed since the agent started.

@@ -21,7 +21,7 @@ use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
 use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
-use crate::servers::election::post;
+use crate::servers::election::{Election, after_crash, post};
 use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
 use crate::servers::{Server, can_replay, counts};
 use crate::shared::Agent;
@@ -141,17 +141,27 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
     let eligible = || linked.values().filter(is_eligible);
     let mut election = lock_mutex(&agent.servers.election);
     election.cannot_replay = cannot_replay;
-    if election.stand(eligible().map(|server| posts[&kind(server)].clone()).collect()) {
-        agent.waker.wake().ok();
-    }
-    for server in linked.values() {
-        let Some(table) = tables.get(&kind(server)) else { continue };
+    let is_chosen = |election: &Election, server: &Server| {
         let post = &posts[&kind(server)];
         let rivals = eligible().filter(|other| {
             Arc::ptr_eq(&other.group, &server.group) && posts[&kind(other)] == *post
         });
-        let chosen =
-            election.is_chosen(post) && rivals.map(|other| other.lot).min() == Some(server.lot);
+        election.is_chosen(post) && rivals.map(|other| other.lot).min() == Some(server.lot)
+    };
+    // Of the servers that have crashed and do not detect anyway, one stands for each post.
+    let crashed = BTreeMap::from_iter(
+        (lock_mutex(&agent.servers.warnings).servers(&linked).into_iter())
+            .filter(|id| is_eligible(&&linked[id]) && !is_chosen(&election, &linked[id]))
+            .map(|id| (after_crash(&posts[&kind(&linked[&id])]), id)),
+    );
+    let standing_for = eligible().map(|server| posts[&kind(server)].clone());
+    if election.stand(standing_for.chain(crashed.keys().cloned()).collect()) {
+        agent.waker.wake().ok();
+    }
+    for (id, server) in linked.iter() {
+        let Some(table) = tables.get(&kind(server)) else { continue };
+        let is_warned = crashed.iter().any(|it| it.1 == id && election.is_chosen(it.0));
+        let chosen = is_warned || is_chosen(&election, server);
         let mut table = table.clone();
         // Only a module is missing, which a starting server waits for. A running one must obey the log's lifts.
         let standing = agent.guard.standing_for(&server.group.service, standing);

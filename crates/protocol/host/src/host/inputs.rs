@@ -240,6 +240,7 @@ impl Host {
             Message::WantActivity if operator => self.serve(from, Query::Activity),
             Message::WantTallies(at) if operator => self.serve(from, Query::Tallies(at)),
             Message::WantCensus(nonce) if operator => self.serve(from, Query::Census(nonce, None)),
+            Message::WantHarms(nonce) if operator => self.serve(from, Query::Harms(nonce)),
             Message::WantState { nonce, .. } if operator => {
                 self.serve(from, Query::Census(nonce, Some(self.status().presence.into())))
             }
@@ -256,11 +257,12 @@ impl Host {
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             Message::FindOriginal(_) | Message::WantOriginal(_) | Message::WantTallies(_) => {}
             Message::WantCensus(_) | Message::WantState { .. } | Message::WantStops { .. } => {}
+            Message::WantHarms(_) => {}
             // These are meant for an operator, or for the shell.
             Message::Census(..) | Message::State(..) | Message::Stops { .. } => {}
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
             Message::HasOriginal { .. } | Message::Original(_) | Message::Tallies(..) => {}
-            Message::DiskFailing(_) => {}
+            Message::DiskFailing(_) | Message::Harms(..) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}
         }
     }

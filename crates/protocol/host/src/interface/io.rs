@@ -217,6 +217,7 @@ pub enum Query {
     Tallies(super::message::TallyCursor),
     /// The version and the servers, in an answer with this nonce. A presence goes in the same answer.
     Census(u64, Option<Box<Presence>>),
+    Harms(u64),
     Stops {
         started_us: u64,
         first: u64,

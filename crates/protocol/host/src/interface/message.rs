@@ -13,7 +13,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Census, Copies, Rivals, Stop, freshness, restoration, transfer};
+use super::{Census, Copies, Harm, Rivals, Stop, freshness, restoration, transfer};
 use crate::limits::{CHUNK_BYTES, LISTS_BYTES_MAX};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::From)]
@@ -122,6 +122,10 @@ pub enum Message {
         nonce: u64,
         within: Time,
     },
+    /// An operator asks what attacks have lately done to the receiver's servers.
+    WantHarms(u64),
+    /// A host that has any also answers `WantState` with this. The operator then asks for that one's two parts by themselves.
+    Harms(u64, Vec<Harm>),
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.

@@ -39,5 +39,5 @@ pub use message::{
 pub use page::{CheckedPage, Page};
 pub(crate) use record::SavedDetection;
 pub use record::{Detection, Finding, LoggedBlock, Record};
-pub use servers::{Census, CensusRow, Containment, Stop, StopDetail};
+pub use servers::{Census, CensusRow, Containment, Harm, HarmKind, Stop, StopDetail};
 pub use status::{Role, Sandboxes, Status, Waiting};

@@ -65,6 +65,54 @@ pub struct StopDetail {
     pub source: Option<String>,
 }
 
+impl StopDetail {
+    /// The record of a crash has the layout of a stop, which every version reads, but names no bug. Its `source`
+    /// lists the callers of its `function`.
+    pub fn of_crash(build: BuildId) -> Self {
+        let (client, fault, function, source) = Default::default();
+        let (signature, contained) =
+            (Signature { build, bug: [0; 16] }, Some(Containment::WorkerEnded));
+        Self { signature, by_detector: false, client, contained, fault, function, source }
+    }
+
+    pub fn is_crash(&self) -> bool {
+        self.signature == Self::of_crash(self.signature.build).signature
+    }
+
+    pub fn harm(&self) -> Option<HarmKind> {
+        match self.contained? {
+            _ if self.is_crash() => Some(HarmKind::Crash),
+            Containment::WorkerEnded => Some(HarmKind::WorkerEnded),
+            Containment::RanOn => Some(HarmKind::RanOn),
+            Containment::Rewound | Containment::Recovered => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HarmKind {
+    Crash,
+    WorkerEnded,
+    RanOn,
+}
+
+/// How often a service's servers on one host have met one kind of harm, within [`Harm::COUNTS_FOR_US`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Harm {
+    /// The service's newest build at the time.
+    pub service: BuildId,
+    pub kind: HarmKind,
+    pub count: u32,
+    /// Where the latest was.
+    pub function: Option<String>,
+}
+
+impl Harm {
+    pub const COUNTS_FOR_US: u64 = 3_600_000_000;
+    /// The most in one answer.
+    pub const LIST_MAX: usize = 64;
+}
+
 /// How a server went on after it stopped a fault. A record keeps the last of these that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -53,6 +53,9 @@ pub(crate) struct Attack {
     source: Option<String>,
     #[serde(skip)]
     moment: Option<Moment>,
+    /// Nothing stopped it, and `source` lists the callers of `function`.
+    #[serde(rename = "crashed", skip_serializing_if = "std::ops::Not::not")]
+    is_crash: bool,
 }
 
 impl Attack {
@@ -61,6 +64,10 @@ impl Attack {
         let text = |field: fn(&StopDetail) -> &Option<String>| {
             Some(printable(field(detail?).as_ref()?, Stop::TEXT_BYTES_MAX))
         };
+        let is_crash = detail.is_some_and(StopDetail::is_crash);
+        let (fault, function, source) =
+            (text(|it| &it.fault), text(|it| &it.function), text(|it| &it.source));
+        let detail = detail.filter(|_| !is_crash);
         Some(Self {
             id: id.to_string(),
             time: format_time(stop.at_us),
@@ -75,9 +82,10 @@ impl Attack {
                 Some(then.unwrap_or(services).ruling(it.signature)?.entry)
             }),
             bug: detail.map(|it| it.signature.short_name()),
-            fault: text(|it| &it.fault),
-            function: text(|it| &it.function),
-            source: text(|it| &it.source),
+            fault,
+            function,
+            source,
+            is_crash,
             moment: detail.map(|it| (id.host, stop.at_us, it.signature)),
         })
     }
@@ -196,8 +204,11 @@ impl fmt::Display for Attack {
         let Self { id, host, service, count, .. } = self;
         let (time, plural) =
             (self.time.as_deref().unwrap_or("-"), if *count == 1 { "" } else { "s" });
-        write!(f, "{time}  {service}: {count} attack{plural} ")?;
-        if self.contained == Some(Containment::RanOn) {
+        let noun = if self.is_crash { "worker" } else { "attack" };
+        write!(f, "{time}  {service}: {count} {noun}{plural} ")?;
+        if self.is_crash {
+            write!(f, "lost on {host}")?;
+        } else if self.contained == Some(Containment::RanOn) {
             write!(
                 f,
                 "ran on, and may have been carried out on {host}; only the fault was stopped"
@@ -217,7 +228,7 @@ impl fmt::Display for Attack {
             (", entry ", self.entry.map(|it| it.to_string()).as_deref()),
             (", ", self.fault.as_deref()),
             (" in ", self.function.as_deref()),
-            (" at ", self.source.as_deref()),
+            (if self.is_crash { ", called from " } else { " at " }, self.source.as_deref()),
             (", ", contained),
         ] {
             value.map_or(Ok(()), |value| write!(f, "{label}{value}"))?;

@@ -12,6 +12,7 @@ mod decided;
 pub mod draft;
 pub mod events;
 pub mod explain;
+mod harms;
 pub mod health;
 pub mod log;
 pub mod lost_evidence;

@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use cordon_host::{Census, CensusRow, Message, Presence};
+use cordon_host::{Census, CensusRow, Harm, Message, Presence};
 use cordon_ledger::{BuildId, HostId};
 use serde::Serialize;
 
 use crate::client::by_host::ByHost;
 use crate::client::session::Session;
 use crate::limits;
+use crate::monitoring::harms::harm_gaps;
 use crate::output::printable;
+
+const VERSIONS_WITHOUT_HARMS: [&str; 2] = ["0.2.0", "0.3.0"];
 
 /// The servers of one service, or of one of its builds.
 #[derive(Debug, Default, Serialize, derive_more::Display)]
@@ -41,9 +44,9 @@ pub struct Servers {
     pub builds: Vec<BuildServers>,
 }
 
-/// The answer of each host that gave one, and the hosts that say that their disks are failing.
+/// The answer of each host that gave one, the hosts that say that their disks are failing, and the harms that hosts tell of.
 #[derive(Default)]
-pub(crate) struct FleetCensus(ByHost<Census>, BTreeSet<HostId>);
+pub(crate) struct FleetCensus(ByHost<Census>, BTreeSet<HostId>, BTreeMap<HostId, Vec<Harm>>);
 
 impl FleetCensus {
     pub fn take(session: &mut Session, hosts: &[HostId], passes: u32) -> Self {
@@ -52,7 +55,7 @@ impl FleetCensus {
         for (host, census) in session.survey(hosts, &Message::WantCensus(asked), passes, read) {
             all.insert(host, census);
         }
-        Self(all, BTreeSet::new())
+        Self(all, BTreeSet::new(), BTreeMap::new())
     }
 
     /// Asks `hosts` for their health too, which it puts in `presences`.
@@ -102,7 +105,26 @@ impl FleetCensus {
         }
         let silent = hosts.iter().filter(|it| answered.get(it).is_none());
         let each = [Message::RecoveryQuery { nonce: asked }, Message::WantCensus(asked)];
-        survey(silent.flat_map(|&it| [(it, 0), (it, 1)]).collect(), &each, (passes, timeout));
+        survey(
+            silent.clone().flat_map(|&it| [(it, 0), (it, 1)]).collect(),
+            &each,
+            (passes, timeout),
+        );
+        // A host gives its whole state in one answer only if it has no harm to tell of. An older one would be silent.
+        let knows_harms =
+            |host: &_| self.version(*host).is_some_and(|it| !VERSIONS_WITHOUT_HARMS.contains(&it));
+        let others = Vec::from_iter(silent.copied().filter(knows_harms));
+        let read = |_, message| match message {
+            Message::Harms(nonce, harms) if nonce == asked && harms.len() <= Harm::LIST_MAX => {
+                Some(harms)
+            }
+            _ => None,
+        };
+        self.2.extend(session.survey(&others, &Message::WantHarms(asked), passes, read));
+    }
+
+    pub fn harm_gaps(&self, session: &Session) -> Vec<String> {
+        harm_gaps(session, &self.2)
     }
 
     pub fn disk_gap(&self, session: &Session) -> Option<String> {

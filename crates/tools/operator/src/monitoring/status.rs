@@ -218,6 +218,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         gaps: [
             all_gaps(session, &services, &strays, counts),
             unreproduced,
+            census.harm_gaps(session),
             Vec::from_iter(census.disk_gap(session)),
             observe::gaps(session),
             unfinished_upgrades(session.history()),

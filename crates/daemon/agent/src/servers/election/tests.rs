@@ -296,3 +296,23 @@ fn among_six_hundred_builds_each_still_has_few_detectors() {
     let of_last_fifth: usize = detectors.values().skip(480).sum();
     assert!(of_last_fifth < 2 * 120, "{of_last_fifth} of 1,200 servers detect");
 }
+
+#[test]
+fn however_many_servers_crash_at_once_one_more_detects_in_each_half() {
+    let post = after_crash("depot");
+    for (hosts, seed) in [1, 8, 200].into_iter().flat_map(|it| (0..5).map(move |seed| (it, seed))) {
+        let mut fleet = Fleet::new(hosts.max(2), 0, seed);
+        for host in fleet.hosts.iter_mut().flatten().take(hosts) {
+            host.stand([post.clone()].into());
+        }
+        for step in 1..400 {
+            fleet.run_until(STEP * step);
+            let chosen = fleet.hosts.iter().flatten().filter(|it| it.is_chosen(&post)).count();
+            let least = usize::from(fleet.now >= Duration::from_secs(1));
+            assert!(
+                (least..=1).contains(&chosen),
+                "{chosen} of {hosts} at step {step}, seed {seed}"
+            );
+        }
+    }
+}

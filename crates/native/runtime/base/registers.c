@@ -32,3 +32,16 @@ __attribute__((naked)) void cordon_run_on_stack(char *stack_end, void (*function
     __asm__("mov %rdi, %rsp\n"
             "call *%rsi");
 }
+
+__attribute__((naked)) void cordon_call_on_stack(char *stack_end, void (*function)(void)) {
+    __asm__("push %rbp\n"
+            ".cfi_def_cfa_offset 16\n"
+            ".cfi_offset %rbp, -16\n"
+            "mov %rsp, %rbp\n"
+            ".cfi_def_cfa_register %rbp\n"
+            "mov %rdi, %rsp\n"
+            "call *%rsi\n"
+            "leave\n"
+            ".cfi_def_cfa %rsp, 8\n"
+            "ret");
+}
