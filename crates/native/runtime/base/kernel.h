@@ -25,4 +25,11 @@ static inline uint64_t now_ns(void) {
     return (uint64_t)now.tv_sec * SECOND_NS + now.tv_nsec;
 }
 
+/* This makes no system call, and is only as exact as the kernel's tick. */
+static inline uint64_t now_ms(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    return (uint64_t)time.tv_sec * 1000 + (uint64_t)time.tv_nsec / 1000000;
+}
+
 #endif

@@ -3,8 +3,8 @@
 #define CORDON_LOCKS_H
 
 #include <pthread.h>
-#include <time.h>
 
+#include "../base/kernel.h"
 #include "../base/next.h"
 #include "undo.h"
 
@@ -40,12 +40,6 @@ extern __thread struct locks cordon_locks;
 
 /* Locks that share an index can only make a thread wait, or a rewind fail. */
 static inline size_t index_of(const void *lock) { return (uintptr_t)lock * 0x9e3779b97f4a7c15 >> (64 - LOCK_INDEX_BITS); }
-
-static inline uint64_t now_ms(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
-    return (uint64_t)time.tv_sec * 1000 + (uint64_t)time.tv_nsec / 1000000;
-}
 
 static inline int try_lock(void *lock, enum lock_kind kind) {
     if (kind == MUTEX) return pthread_mutex_trylock(lock);

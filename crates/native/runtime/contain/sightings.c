@@ -110,7 +110,7 @@ static bool has_only_other_writers(uint32_t index) {
     return (union cell){__atomic_load_n(&cells[index], __ATOMIC_SEQ_CST)}.writers && !find(index);
 }
 
-static int64_t now_ns(void) {
+static int64_t exact_now_ns(void) {
     struct timespec time;
     clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec * 1000000000 + time.tv_nsec;
@@ -123,12 +123,12 @@ static void await_additions(uint32_t index) {
     static int64_t first_spent_until_ns;
     static __thread int64_t spent_until_ns;
     if (__libc_single_threaded || !has_only_other_writers(index) || !cordon_expects_faults()) return;
-    const int64_t start_ns = now_ns();
+    const int64_t start_ns = exact_now_ns();
     const bool is_first = !spent_until_ns;
     if (is_first) spent_until_ns = __atomic_load_n(&first_spent_until_ns, __ATOMIC_RELAXED);
     int64_t earned_ns = (start_ns - spent_until_ns) / TIME_PER_WAIT, waited_ns = 0;
     if (earned_ns > ADDITION_WAIT_NS_MAX) earned_ns = ADDITION_WAIT_NS_MAX;
-    for (; waited_ns < earned_ns && has_only_other_writers(index); waited_ns = now_ns() - start_ns) sched_yield();
+    for (; waited_ns < earned_ns && has_only_other_writers(index); waited_ns = exact_now_ns() - start_ns) sched_yield();
     spent_until_ns = start_ns - (earned_ns - waited_ns) * TIME_PER_WAIT;
     if (is_first) __atomic_store_n(&first_spent_until_ns, spent_until_ns, __ATOMIC_RELAXED);
 }

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include "../base/kernel.h"
 #include "cordon_copy.h"
 #include "cordon_runtime.h"
 #include "log.h"
@@ -13,8 +14,11 @@ enum {
     DEFERRED_BYTES_MAX = 16 << 20,
     /* The most that one run adds to its blocks. One site may allocate thousands. */
     ENLARGED_BYTES_MAX = 32 << 20,
-    /* A commit gives back the pages of a log that has grown longer than this. */
+    /* A commit gives back the pages of a log that has grown longer than this. But a thread that keeps needing a long
+     * one would only fault them in again, so it keeps more until it has done without for a while. */
     RESIDENT_BYTES_MAX = 256 << 10,
+    BUSY_RESIDENT_BYTES_MAX = 4 << 20,
+    BUSY_MS = 100,
     ENTRY_BYTES_MAX = 1 << 15,
     MEMORY_BYTES = ACTIONS_OFFSET + ACTIONS_MAX * sizeof(struct action),
 };
@@ -30,8 +34,15 @@ void cordon_undo_abandon(void) {
 }
 
 void cordon_undo_give_back_pages(void) {
-    if (cordon_undo_log.cursor > cordon_log.memory + RESIDENT_BYTES_MAX)
-        madvise(cordon_log.memory + RESIDENT_BYTES_MAX, LOG_BYTES - RESIDENT_BYTES_MAX, MADV_DONTNEED);
+    const bool is_long = cordon_undo_log.cursor > cordon_log.memory + RESIDENT_BYTES_MAX;
+    if (is_long || cordon_log.keeps_pages) {
+        const uint64_t time_ms = now_ms();
+        cordon_log.keeps_pages = time_ms - cordon_log.long_at_ms < BUSY_MS;
+        if (is_long) cordon_log.long_at_ms = time_ms;
+        const size_t kept = cordon_log.keeps_pages ? BUSY_RESIDENT_BYTES_MAX : RESIDENT_BYTES_MAX;
+        if (!cordon_log.keeps_pages || cordon_undo_log.cursor > cordon_log.memory + kept)
+            madvise(cordon_log.memory + kept, LOG_BYTES - kept, MADV_DONTNEED);
+    }
     if (cordon_log.action_count * sizeof(struct action) > RESIDENT_BYTES_MAX)
         madvise(cordon_log.actions, ACTIONS_MAX * sizeof(struct action), MADV_DONTNEED);
     cordon_undo_log.cursor = cordon_log.memory;
@@ -40,7 +51,8 @@ void cordon_undo_give_back_pages(void) {
 void cordon_undo_commit(void) {
     cordon_undo_committing();
     cordon_log.enlargement = (struct enlargement){0};
-    if (cordon_log.pauses || (!cordon_log.action_count && cordon_undo_log.cursor <= cordon_log.memory + RESIDENT_BYTES_MAX)) return;
+    const bool has_spare_pages = cordon_log.keeps_pages || cordon_undo_log.cursor > cordon_log.memory + RESIDENT_BYTES_MAX;
+    if (cordon_log.pauses || (!cordon_log.action_count && !has_spare_pages)) return;
     int saved_errno = errno;
     cordon_log.pauses++;
     for (struct action *action = cordon_log.actions; action < cordon_log.actions + cordon_log.action_count; action++)

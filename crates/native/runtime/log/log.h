@@ -63,6 +63,9 @@ struct log {
     struct action *actions;
     size_t action_count;
     size_t deferred_bytes;
+    /* When the log was last long, and whether it has kept the pages for that. */
+    uint64_t long_at_ms;
+    bool keeps_pages;
     /* A checkpoint exists. The log is open if, besides, the thread is not paused. */
     bool valid;
     unsigned pauses;
