@@ -53,6 +53,10 @@ groups:
         expr: increase(cordon_server_faults_total{outcome="worker_ended"}[10m]) > 0
         labels: { severity: ticket }
         annotations: { summary: "A process of {{ $labels.service }} on {{ $labels.instance }} was ended to stop an attack" }
+      - alert: CordonServerCrashed
+        expr: increase(cordon_server_faults_total{outcome="crashed"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A process of {{ $labels.service }} on {{ $labels.instance }} crashed, perhaps of an attack that has no signature" }
       - alert: CordonAttackRanOn
         expr: increase(cordon_server_faults_total{outcome="ran_on"}[10m]) > 0
         labels: { severity: ticket }

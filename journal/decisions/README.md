@@ -93,6 +93,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.
 - [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
+- [A crash on any host is a warning](crashes-as-warnings.md): how a dormant server reports its call stack, and which crashed servers detect.
 - [The runtime's floors](runtime-floors.md): seven folders whose calls go one way, and who owns each part of the state.
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.

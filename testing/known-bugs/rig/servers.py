@@ -44,7 +44,8 @@ class Server:
     """By default it is no detector, so only a signature can stop a request."""
 
     def __init__(self, host, folder, detect="never", prefix=()):
-        words = "run", host.service, "--api", host.api, "--detect", detect, "--", folder / "server", 0
+        choice = ["--detect", detect] if detect else []
+        words = "run", host.service, "--api", host.api, *choice, "--", folder / "server", 0
         self.process = spawn(*words, prefix=prefix)
         self.port = int(wait_for(lambda: re.search(r"listening on (\d+)\n", self.process.said()))[1])
 
