@@ -95,6 +95,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
 - [A crash on any host is a warning](crashes-as-warnings.md): how a dormant server reports its call stack, and which crashed servers detect.
 - [The runtime's floors](runtime-floors.md): seven folders whose calls go one way, and who owns each part of the state.
+- [A detector's long logs](long-logs.md): not saving unused rooms, and when a log's pages are given back.
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
 - [Behind a lifted write](behind-lifted-writes.md): how a replay finds the bug that a revoked one hides.

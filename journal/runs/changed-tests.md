@@ -995,6 +995,7 @@ No second reader has checked these.
 | Change | Verdict |
 |---|---|
 | Five tests in `enlarging.rs` and `rewinding.rs` expect `RanOn`, not `Rewound`, for an enlarged block or a failed allocation. `attack_counts_once.py` and the examples' drivers count `ran_on` with `blocked`, as they did under one name | Awaiting a second reader |
+| The ceiling on ended workers in `differential.rs` fell from 134 to 123, which five runs in a row gave. No change of containment earned that: it was slack | Stricter |
 | The sidecar's puppet says that each stop was contained, since a stop is counted only then | Awaiting a second reader |
 
 ## Changes for the rule on short reads

@@ -221,8 +221,8 @@ bool cordon_stack_enlarge(void) {
 
 const char *cordon_stack_unused_room(const char *low, const void *frame) {
     const char *first = NULL;
-    for (uint32_t at = cordon_variables ? cordon_variables->count : 0; at-- && cordon_variables->list[at].frame <= frame;) {
-        const struct variable_frame *record = &cordon_variables->list[at];
+    for (uint32_t at = cordon_variables ? cordon_variables->count : 0; at && cordon_variables->list[at - 1].frame <= frame; at--) {
+        const struct variable_frame *record = &cordon_variables->list[at - 1];
         const struct cordon_variable *array = record->layout;
         if (record->frame != frame || !record->storage || is_gap(record) || array[1].key || !array[1].bytes) continue;
         const char *room = record->storage + array->offset + cordon_padded_bytes(array->bytes);

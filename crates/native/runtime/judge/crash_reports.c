@@ -87,7 +87,8 @@ static size_t write_frames(struct cordon_crash_frame *frames, char *code) {
     find_calls();
     while (at < CALLS_MAX && calls[at] != code) at++;
     /* A call may be the last instruction of its function. */
-    while (++at < CALLS_MAX && calls[at] && count < CORDON_CRASH_FRAMES_MAX && describe(&frames[count], (char *)calls[at] - 1)) count++;
+    for (at++; at < CALLS_MAX && calls[at] && count < CORDON_CRASH_FRAMES_MAX; at++, count++)
+        if (!describe(&frames[count], (char *)calls[at] - 1)) break;
     atomic_flag_clear(&is_busy);
     return count;
 }

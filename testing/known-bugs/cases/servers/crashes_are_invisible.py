@@ -37,8 +37,9 @@ static void do_TRAP(char *s) { trap(s); }
 static void do_TRY(char *s) { if (signal(SIGSEGV, recover), !sigsetjmp(landing, 1)) look_safely(s); }
 static void do_KILL(char *s) { if (!fork()) kill(getppid(), SIGABRT), _exit(0); pause(); }
 """
-FORKING = MAIN.replace("        for (long length;", "        if (!getenv(\"ALONE\") && fork()) { close(client); continue; }\n for (long length;")
-FORKING = FORKING.replace("        close(client);\n    }", '        close(client);\n if (!getenv("ALONE")) _exit(0); }')
+FORK = 'if (!getenv("ALONE") && fork()) { close(client); continue; }'
+FORKING = MAIN.replace("close(client);", 'close(client); if (!getenv("ALONE")) _exit(0);')
+FORKING = FORKING.replace("for (long length;", FORK + "for (long length;")
 CRASHES = {
     b"GET 1": ("SIGSEGV", "look_up"),
     b"LOG 1": ("SIGSEGV", "look_up"),
@@ -74,7 +75,7 @@ def case():
     expect(crashes(host) == [*CRASHES.values()], "each crash names its signal and its function, and nothing else does")
     expect(re.search(r'"stack":"look_up \(server\+0x\w+\), .*main \(server\+0x', host.said()), "it has its callers")
     expect(gaps() == ["shelves has had 5 crashes in the last hour, on host-0, as in trap"], "the status has a gap")
-    expect(eventually(lambda: "lost on host-0, crash by SIGILL in trap, called from" in events.said()), "it is an event")
+    expect(eventually(lambda: "lost on host-0, crash by SIGILL in trap, called from" in events.said()), "it is shown")
 
     servers = {it: Server(it, folder, detect=None, prefix=["env", "ALONE=1"]) for it in fleet.hosts[1:]}
     dormant = wait_for(lambda: next((it for it in servers if it.status().get("servers") and not detects(it)), None))

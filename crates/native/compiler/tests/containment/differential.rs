@@ -164,5 +164,5 @@ fn an_attack_changes_nothing_that_anyone_else_was_told() {
         wrong.iter().map(|case| format!("wrong: {case:?}")).collect::<Vec<_>>().join("\n")
     );
     assert!(ended.iter().all(|case| case.fault == 'n'), "an overrun that had room ended a worker");
-    assert!(ended.len() <= 134, "more workers were ended than before");
+    assert!(ended.len() <= 123, "more workers were ended than before");
 }
