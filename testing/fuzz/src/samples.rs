@@ -345,6 +345,7 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::WantHarms(1),
         Message::Harms(1, Vec::new()),
         Message::Leaving { nonce: 1, within: std::time::Duration::from_secs(60) },
+        Message::Standby(Signature { build: BuildId(0), bug: [1; 16] }),
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
     ];

@@ -428,6 +428,27 @@ pub const CORES_FOR_TWO_WARMERS: usize = 16;
 pub const SCRUB_EVERY: Duration = Duration::from_secs(3600);
 pub const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 
+/// A sandbox that a detector's notice has started waits this long for its replay, which is longer than most searches.
+pub const STANDBY_FOR: Duration = Duration::from_secs(30);
+
+/// Such a start is charged this many times its processor time, and at least this much. Liars therefore get a
+/// twentieth of a core, and keep six sandboxes running. A start-up of over a second is charged as one.
+pub const STANDBY_COST_FACTOR: u32 = 20;
+pub const STANDBY_COST_MIN: Duration = Duration::from_secs(5);
+
+/// A witness allows a burst of about four, and a member one of twenty. Further notices are ignored.
+pub const STANDBY_BURST: Duration = Duration::from_secs(20);
+pub const MEMBER_STANDBY_BURST: Duration = Duration::from_secs(120);
+pub const STANDBY_STARTS_AT_ONCE: usize = 4;
+
+/// In a fleet with no more builds than this, members are taken to have them all warm, and get no notice.
+pub const BUILDS_ALWAYS_WARM_ON_MEMBERS: usize = 16;
+
+/// A module's file is deleted once it has been of no use for this long. By then the log has any signature that was
+/// on its way when the build was retired, and any enrolment that a member has vetted.
+pub const OLD_MODULE_KEPT: Duration = Duration::from_secs(600);
+pub const OLD_MODULES_SWEPT_EVERY: Duration = Duration::from_secs(120);
+
 // Monitoring.
 
 /// While nothing reads standard error, this many bytes of log lines may wait. Further lines are

@@ -199,6 +199,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         guard,
         workers: Workers::new("worker", crate::limits::WORKERS_MAX),
         programs,
+        used_services: Default::default(),
+        standby_starts: Lane::at(Urgency::Check, crate::limits::STANDBY_STARTS_AT_ONCE),
         warming: Warming::new(config),
         sandboxes: Mutex::default(),
         failed_replays: Mutex::default(),

@@ -157,6 +157,14 @@ pub const MODULE_CREDIT_PER_CHUNK: Time = Time::from_millis(64);
 pub const MODULE_EXTENT_EVERY: u32 = 32;
 /// They go by that for this long, in case the next such message is lost.
 pub const MODULE_EXTENT_LASTS: Time = Time::from_secs(1);
+/// A host fetches this many modules at once, each with up to 1 MB in flight. They are in memory until they are whole.
+pub const MODULE_DOWNLOADS_MAX: usize = 4;
+/// It fetches this many heads at once, since those are short, and servers wait for them.
+pub const MODULE_HEAD_DOWNLOADS_MAX: usize = 16;
+/// A download that has had no chunk for this long does not count among those.
+pub const MODULE_STALLED_AFTER: Time = Time::from_secs(2);
+/// How many of a service's witnesses a host asks for its modules, unless every host is one.
+pub const MODULE_WITNESSES_ASKED: usize = 8;
 /// How long a member tries to fetch a module that is only proposed, and may never be enrolled.
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because

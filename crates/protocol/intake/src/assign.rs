@@ -3,7 +3,7 @@
 //! Any host can compute these lists, so the receiver of a request can tell whether it was assigned. Only the
 //! order of a search is private.
 
-use cordon_ledger::{Chain, Digest, HostId, Shuffle, Signature};
+use cordon_ledger::{BuildId, Chain, Digest, HostId, Shuffle, Signature, Witnesses};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -16,38 +16,68 @@ use crate::config::{AGGREGATORS, NEAR_WITNESSES, wave_size};
 /// of a list that starts with its accomplices, but it has only one identity. A draw does not reshuffle
 /// the list either, because every candidate that was then on its way would be doubted.
 pub fn witnesses(chain: &Chain, submitter: HostId) -> impl Iterator<Item = HostId> {
+    witnesses_among(chain, submitter, Witnesses::EVERY_HOST)
+}
+
+/// The same list, of only the hosts that witness for the service of `build`. That is all of them in most fleets.
+pub fn witnesses_for(
+    chain: &Chain,
+    submitter: HostId,
+    build: BuildId,
+) -> impl Iterator<Item = HostId> {
+    witnesses_among(chain, submitter, chain.witnesses_of(build))
+}
+
+pub fn witnesses_among(
+    chain: &Chain,
+    submitter: HostId,
+    among: Witnesses,
+) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
     let seed = Digest::of("cordon witnesses", &(fleet.id(), submitter));
-    let near = in_datacenter(chain, submitter, seed).take(NEAR_WITNESSES).collect::<Vec<_>>();
+    let near = in_datacenter(chain, submitter, seed).filter(|&it| among.include(it));
+    let near = near.take(NEAR_WITNESSES).collect::<Vec<_>>();
     let far = Shuffle::new(seed, fleet.count() as u32).iter().map(|position| fleet.nth(position));
     let listed = near.clone();
-    let far = far
-        .filter(move |host| !listed.contains(host) && is_other_ordinary(chain, submitter, *host));
+    let far = far.filter(move |host| {
+        among.include(*host) && !listed.contains(host) && is_other_ordinary(chain, submitter, *host)
+    });
     near.into_iter().chain(far)
 }
 
-/// The same hosts, in the order in which `submitter` searches them. The first waves, and the places that count
+/// The hosts that are sent the input first.
+pub fn first_wave(chain: &Chain, submitter: HostId, build: BuildId) -> Vec<HostId> {
+    witnesses_for(chain, submitter, build)
+        .take(wave_size(chain.committee().weak_quorum()))
+        .collect()
+}
+
+/// All hosts that must hold `build`, in the order in which `submitter` searches them. The first waves, and the places that count
 /// towards trust, come first. The order of the rest is its `secret`, so that an attacker cannot
 /// silence the hosts that come next.
 pub(crate) fn search_order(
     chain: &Chain,
     submitter: HostId,
+    build: BuildId,
     secret: Digest,
 ) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
     let first_waves = 2 * wave_size(chain.committee().weak_quorum());
-    let ranked = Vec::from_iter(witnesses(chain, submitter).take(NEAR_WITNESSES.max(first_waves)));
+    let among = chain.witnesses_of(build);
+    let ranked = Vec::from_iter(
+        witnesses_among(chain, submitter, among).take(NEAR_WITNESSES.max(first_waves)),
+    );
     // Two hosts could work out a `Shuffle` from their places in it, so each is drawn in turn.
     let (mut left, mut rng) =
         (Vec::from_iter(0..fleet.count() as u32), StdRng::from_seed(secret.0));
     let draw =
         move || (!left.is_empty()).then(|| left.swap_remove(rng.random_range(0..left.len())));
     let rest = std::iter::from_fn(draw).map(|position| fleet.nth(position));
-    ranked.clone().into_iter().chain(
-        rest.filter(move |host| {
-            !ranked.contains(host) && is_other_ordinary(chain, submitter, *host)
-        }),
-    )
+    ranked.clone().into_iter().chain(rest.filter(move |host| {
+        (among.include(*host) || chain.holds_every_build(*host))
+            && !ranked.contains(host)
+            && is_other_ordinary(chain, submitter, *host)
+    }))
 }
 
 /// The hosts that `submitter` contacts first. All the submitters of one bug in one datacenter get the
@@ -55,7 +85,11 @@ pub(crate) fn search_order(
 pub fn aggregators(chain: &Chain, submitter: HostId, signature: Signature) -> Vec<HostId> {
     // The label keeps an earlier name for aggregators. Changing it would assign different hosts.
     let seed = Digest::of("cordon marshals", &(chain.fleet().id(), signature));
-    in_datacenter(chain, submitter, seed).take(AGGREGATORS).collect()
+    let among = chain.witnesses_of(signature.build);
+    in_datacenter(chain, submitter, seed)
+        .filter(|&it| among.include(it))
+        .take(AGGREGATORS)
+        .collect()
 }
 
 /// The other hosts of `host`'s datacenter that are outside the committee, shuffled by `seed`.

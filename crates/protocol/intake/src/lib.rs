@@ -66,7 +66,7 @@ mod want_limiter;
 mod witness;
 
 pub use admission::Seated;
-pub use assign::{aggregators, witnesses};
+pub use assign::{aggregators, first_wave, witnesses, witnesses_among, witnesses_for};
 pub use config::Limits;
 pub use intake::{Counts, Intake};
 pub use message::{Claim, Message};

@@ -85,8 +85,7 @@ pub(crate) const TOKEN_USES_MAX: u64 = 1 << 20;
 /// to the state.
 pub(crate) const NAME_BYTES_MAX: usize = 128;
 
-/// The size of the largest module that can be enrolled. Every host has to fetch and store each live
-/// module.
+/// The size of the largest module that can be enrolled. Its holders fetch it into memory.
 pub const MODULE_BYTES_MAX: u32 = 64 << 20;
 
 /// How many of a host's earlier records are kept. A host that was down while its record changed is
@@ -104,3 +103,11 @@ pub(crate) const CLAIMS_PER_CHECK: usize = 230;
 /// A module travels in chunks of this size, which is about 24 datagrams. It must be a power of two, so
 /// that each chunk is a subtree of the module's hash.
 pub const MODULE_CHUNK_BYTES: usize = 32 << 10;
+
+/// A host holds about this many bytes of builds as a witness. Unpacked, they take as much again.
+pub(crate) const WITNESSED_BYTES: u64 = 384 << 20;
+
+/// A service has at least this many witnesses on average, and this many more for each report that a candidate needs.
+/// That is 82 for a committee of 31, so a lost datacenter and a few liars leave several times the 11 that are needed.
+pub(crate) const WITNESSES_MIN: u64 = 16;
+pub(crate) const WITNESSES_PER_REPORT: u64 = 6;

@@ -57,8 +57,6 @@ impl Server {
             .inspect_err(|_| cached_files.iter().for_each(|path| _ = fs::remove_file(path)))
             .map_err(bad)?;
         let sandbox = Sandbox::new(Arc::new(bundle), code_cache);
-        // A host enforces signatures without these files, and the first replay tries again.
-        _ = sandbox.unpack();
         Ok(Server {
             digest,
             cached_files,

@@ -90,6 +90,8 @@ impl World {
             Action::LoadModule { module, fetched, .. } => {
                 return Ok(self.start_load(at, module.digest, fetched));
             }
+            // A simulated host has no servers to arm.
+            Action::LoadHead { .. } => {}
             Action::UnloadModule(digest) => drop(self.machines[at].programs.loaded.remove(&digest)),
             Action::Reply(request_id, reply) => {
                 note!(self, "h{host} answers {reply:?} for bug {}", request_id.0 as u32);

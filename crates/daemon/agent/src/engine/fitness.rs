@@ -51,11 +51,20 @@ impl Engine {
         }
     }
 
-    pub(super) fn follow_duties(&mut self, is_member: bool, has_been_ready: bool) {
-        let duties = Duties { is_member, detected: self.agent.servers.detected(), has_been_ready };
+    pub(super) fn follow_duties(&mut self, duties: Duties) {
         if self.agent.warming.set_duties(duties) || self.state.fitness.tend_at <= self.now() {
             self.state.fitness.tend_at = self.now() + SANDBOX_TRIAL_PAUSE;
             self.agent.tend_sandboxes();
+        }
+    }
+
+    pub(super) fn duties(&self, host: &Host) -> Duties {
+        Duties {
+            is_member: host.chain().committee().has(host.id())
+                || host.chain().is_nominee(host.id()),
+            needs: host.needs().clone(),
+            detected: self.agent.servers.detected(),
+            has_been_ready: host.is_ready(),
         }
     }
 

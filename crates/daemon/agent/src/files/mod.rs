@@ -11,6 +11,7 @@ pub(crate) mod hashed;
 pub mod key_folder;
 pub(crate) mod key_writes;
 pub(crate) mod latest;
+pub(crate) mod old_modules;
 pub mod overrides;
 pub mod peers;
 pub mod previous_agent;

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use cordon_host::Need;
 use cordon_replay::{Cost, Keep, Kept};
 use rustix::process::{Resource, getrlimit};
 
@@ -47,10 +48,18 @@ impl Budget {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Claim {
     pub kept: Kept,
+    pub need: Option<Need>,
     /// Whether this host has a detector of the build's service.
     pub is_detected: bool,
     /// This breaks ties. It differs between hosts, so that each build is warm on some.
     pub lot: u64,
+}
+
+impl Claim {
+    /// A build that is only stored is not even unpacked.
+    pub fn may_run(&self, is_member: bool) -> bool {
+        is_member || self.is_detected || self.need > Some(Need::Seat)
+    }
 }
 
 /// Returns each claim's position and what its sandbox should keep, with the most important first.
@@ -61,7 +70,7 @@ pub(crate) fn share(budget: Budget, is_member: bool, claims: &[Claim]) -> Vec<(u
     let mut order = Vec::from_iter(claims.iter().enumerate());
     order.sort_by_key(|(_, it)| {
         let is_slow = it.kept.cost.is_some_and(|it| it.start_up > SLOW_START_UP);
-        Reverse((it.is_detected, is_slow, it.kept.last_used, it.lot))
+        Reverse((it.is_detected, is_slow, it.kept.last_used, it.need, it.lot))
     });
     // The other half is for replays and for the API's clients.
     let free = budget.descriptors.saturating_sub(DESCRIPTORS_PER_BUILD * claims.len() as u64) / 2;
@@ -71,6 +80,7 @@ pub(crate) fn share(budget: Budget, is_member: bool, claims: &[Claim]) -> Vec<(u
         let running = DESCRIPTORS_PER_NAMESPACES + DESCRIPTORS_PER_PROGRAM;
         let cost = claim.kept.cost.unwrap_or_default();
         let (level, cost, descriptors) = match has_room && left.descriptors >= running {
+            _ if !claim.may_run(is_member) => (Keep::Nothing, Cost::default(), 0),
             fits if claim.is_detected || (fits && is_member) => {
                 (Keep::Fork, Cost { threads: cost.threads + 1, ..cost }, running)
             }
@@ -102,7 +112,12 @@ mod tests {
     fn claims(count: u64, megabytes: u64) -> Vec<Claim> {
         let cost = Some(Cost { bytes: megabytes << 20, threads: 2, start_up: Duration::ZERO });
         let kept = Kept { cost, ..Kept::default() };
-        Vec::from_iter((0..count).map(|lot| Claim { kept, lot, is_detected: false }))
+        Vec::from_iter((0..count).map(|lot| Claim {
+            kept,
+            lot,
+            need: Some(Need::Witness),
+            is_detected: false,
+        }))
     }
 
     fn running(budget: Budget, is_member: bool, claims: &[Claim]) -> Vec<usize> {

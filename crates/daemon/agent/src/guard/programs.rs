@@ -14,6 +14,7 @@ use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hashes};
 use cordon_native::BugName;
+use cordon_replay::Bundle;
 use cordon_sandbox::{Elsewhere, Program};
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -32,6 +33,8 @@ pub(crate) struct Programs {
     code_cache: PathBuf,
     /// Each loaded program, and its module's open file, from which peers are served.
     loaded: RwLock<BTreeMap<Digest, (Arc<Program>, File)>>,
+    /// The heads of modules that are being fetched. They can arm servers, and have no files to run.
+    heads: RwLock<BTreeMap<Digest, Arc<Bundle>>>,
     /// Fetched modules that could not be saved. They run from memory until they can be.
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
     /// The hashes of the chunks of each module that a peer has asked about.
@@ -49,6 +52,7 @@ impl Programs {
                 .collect(),
             code_cache: config.code_folder(),
             loaded: RwLock::default(),
+            heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             lifts: Some(lifts),
@@ -64,6 +68,26 @@ impl Programs {
 
     pub fn get(&self, digest: Digest) -> Option<Arc<Program>> {
         Some(read_lock(&self.loaded).get(&digest)?.0.clone())
+    }
+
+    /// What arming takes of a module, which may still be on its way.
+    pub fn head(&self, digest: Digest) -> Option<Arc<Bundle>> {
+        // In this order, a load in between hides neither.
+        let head = read_lock(&self.heads).get(&digest).cloned();
+        head.or_else(|| Some(self.get(digest)?.native()?.bundle().clone()))
+    }
+
+    /// Carries out [`cordon_host::Action::LoadHead`], and returns whether the chunks were enough.
+    pub fn load_head(&self, module: &Module, chunks: &[Bytes], services: &Services) -> bool {
+        // The head is copied, so that it does not keep the rest in memory.
+        let head = Bundle::head(chunks.concat().into());
+        let head = head.and_then(|it| Bundle::open(Bytes::copy_from_slice(&it)));
+        let Some(head) = head.ok().filter(|it| it.name() == module.name) else { return false };
+        let mut heads = write_lock(&self.heads);
+        heads.insert(module.digest, Arc::new(head));
+        let is_live = |digest| services.live().any(|it| it.1.module.digest == digest);
+        heads.retain(|&digest, _| is_live(digest) && self.get(digest).is_none());
+        true
     }
 
     /// Whether the service still has a build for the retired engine, and so is not protected.
@@ -210,6 +234,8 @@ impl Programs {
         let mut loaded = write_lock(&self.loaded);
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
         loaded.insert(module.digest, (kept, file));
+        drop(loaded);
+        write_lock(&self.heads).remove(&module.digest);
         Ok(())
     }
 
@@ -219,6 +245,7 @@ impl Programs {
     /// files are hundreds of megabytes, and the system takes a while to free them.
     pub fn unload(&self, digest: Digest) -> Option<impl FnOnce() -> Arc<Program> + use<>> {
         lock_mutex(&self.unsaved).remove(&digest);
+        lock_mutex(&self.hashes).remove(&digest);
         let mut loaded = write_lock(&self.loaded);
         let (program, _) = loaded.remove(&digest)?;
         discard_unless_shared(&program, &loaded);
@@ -295,6 +322,7 @@ mod tests {
             folders: vec![folder.into()],
             code_cache: code_cache.into(),
             loaded: RwLock::default(),
+            heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             lifts: None,
@@ -330,6 +358,15 @@ mod tests {
         builds.iter().for_each(|it| assert!(programs.load(&it.1, None, false).unwrap()));
         let (warming, all) = (Warming::new(&Config::default()), programs.all());
         assert!(warming.next_chore(&all).is_none(), "an ordinary host catches up first");
+        let needs = Arc::new([("toy".into(), cordon_host::Need::Seat)].into());
+        warming.set_duties(Duties { needs, has_been_ready: true, ..Duties::default() });
+        while let Some(chore) = warming.next_chore(&all) {
+            warming.run(chore).unwrap();
+        }
+        assert!(
+            all.iter().all(|it| it.1.native().unwrap().kept().cost.is_none()),
+            "it only stores them"
+        );
         warming.set_duties(Duties { is_member: true, ..Duties::default() });
         for _ in 0..3 {
             let chores = Vec::from_iter(std::iter::from_fn(|| warming.next_chore(&all)));
@@ -339,6 +376,24 @@ mod tests {
         let is_warm =
             |it: &Program| it.native().unwrap().kept().level == Some(cordon_replay::Keep::Fork);
         assert!(all.iter().all(|it| is_warm(&it.1)) && warming.next_chore(&all).is_none());
+    }
+
+    #[test]
+    fn the_start_of_a_module_gives_its_head_and_no_program() {
+        let (home, module) = toy(16);
+        let bytes =
+            Bytes::from(fs::read(module_path(&home.path().join("build"), module.digest)).unwrap());
+        let (programs, services) = (programs_in(home.path(), home.path()), Services::default());
+        let length = Bundle::head(bytes.clone()).unwrap().len();
+        assert!(!programs.load_head(&module, &[bytes.slice(..length - 1)], &services));
+        let renamed = Module { name: "other".into(), ..module.clone() };
+        assert!(!programs.load_head(&renamed, &[bytes.slice(..length)], &services));
+        assert!(programs.load_head(
+            &module,
+            &[bytes.slice(..9), bytes.slice(9..length)],
+            &services
+        ));
+        assert!(programs.get(module.digest).is_none());
     }
 
     #[test]
@@ -375,6 +430,7 @@ mod tests {
             folders: vec![folder.clone()],
             code_cache: home.path().into(),
             loaded: RwLock::default(),
+            heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             lifts: None,
@@ -407,12 +463,14 @@ mod tests {
             folders: builds.iter().map(|(home, _)| home.path().join("build")).collect(),
             code_cache: cache.path().into(),
             loaded: RwLock::default(),
+            heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             lifts: None,
         };
         let [retired, live] = builds.each_ref().map(|(_, module)| {
             assert!(programs.load(module, None, false).unwrap());
+            programs.get(module.digest).unwrap().native().unwrap().unpack().unwrap();
             module.digest
         });
         programs.unload(retired).unwrap()();

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use cordon_host::Need;
 use cordon_ledger::Digest;
 use cordon_replay::{Error, Keep, Sandbox};
 use cordon_sandbox::Program;
@@ -19,7 +20,9 @@ use crate::niceness::Urgency;
 /// What the host is, as far as its sandboxes are concerned.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Duties {
+    /// A nominee counts too, so that it begins to warm up before its term.
     pub is_member: bool,
+    pub needs: Arc<BTreeMap<String, Need>>,
     /// The services that have a detector here.
     pub detected: BTreeSet<String>,
     /// Until the host has caught up, only a member's and a detector's sandboxes start.
@@ -86,6 +89,7 @@ impl Warming {
         let loaded = Vec::from_iter(loaded.iter().filter_map(|it| Some((it, it.1.native()?))));
         let claims = Vec::from_iter(loaded.iter().map(|((module, _), sandbox)| Claim {
             kept: sandbox.kept(),
+            need: duties.needs.get(sandbox.bundle().name()).copied(),
             is_detected: duties.detected.contains(sandbox.bundle().name()),
             lot: u64::from_le_bytes(std::array::from_fn(|it| module.0[it])) ^ self.salt,
         }));
@@ -102,15 +106,21 @@ impl Warming {
         // Room is made before it is taken.
         shares.sort_by_key(|&(at, level)| claims[at].kept.level <= Some(level));
         let change = shares.iter().find_map(|&(at, level)| match claims[at].kept {
-            kept if kept.cost.is_none() && level < Keep::Program => {
+            kept if kept.cost.is_none()
+                && level < Keep::Program
+                && claims[at].may_run(duties.is_member) =>
+            {
                 Some((at, Work::Measure(level)))
             }
             kept => (kept.level != Some(level)).then_some((at, Work::Keep(level))),
         });
         let scrub = || {
             let (last, _) = Some(state.scrubbed).filter(|it| now >= it.1 + SCRUB_PAUSE)?;
-            let next =
-                shares.iter().map(|it| it.0).min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
+            let next = shares
+                .iter()
+                .map(|it| it.0)
+                .filter(|&at| claims[at].kept.cost.is_some())
+                .min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
             Some((next?, Work::Scrub))
         };
         let (at, work) = change.or_else(scrub)?;

@@ -276,9 +276,10 @@ pub(crate) fn can_get_signatures(agent: &Agent) -> bool {
     standing.has_log() && !standing.is_isolated() && !lock_mutex(&agent.sandboxes).is_unsupported
 }
 
-/// Whether this build of the service starts in the sandbox. A server of no enrolled build needs the newest.
+/// Whether this build of the service is loaded, and starts in the sandbox. A server of no enrolled build needs the newest.
 fn can_replay(agent: &Agent, service: &str, build: Option<BuildId>) -> bool {
     let services = agent.guard.services();
     let found = services.enrolled(service).find(|it| build.is_none_or(|build| it.0 == build));
-    found.is_none_or(|it| agent.can_start(it.1.module.digest))
+    let module = found.map(|it| it.1.module.digest);
+    module.is_none_or(|it| agent.programs.get(it).is_some() && agent.can_start(it))
 }

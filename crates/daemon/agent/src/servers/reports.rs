@@ -68,6 +68,7 @@ pub(super) async fn take(
         }
         sleep(SERVER_REPORT_RETRY).await;
     }
+    agent.announce_search(&group.service, report.0, fault.name);
     let (sender, transcript) = oneshot::channel();
     ask.send(sender).ok();
     to_sidecar.try_send(ToSidecar::WantTranscript).ok();
@@ -219,7 +220,7 @@ fn prepare(
     clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
     let is_current = agent.current_builds(service).is_some();
-    let Builds { mut loaded, own, lacks_some } = agent.builds(service, Some(program));
+    let Builds { mut loaded, own, lacks_some, .. } = agent.builds(service, Some(program));
     // A renamed read cannot be followed back to the server's build, so it waits while that may yet arrive.
     let must_match = !reported.write && (lacks_some || !is_current);
     let is_match = |it: &Detection| BugName::id_covers(it.bugs[0], reported.name.id());

@@ -32,13 +32,13 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<Identity>) -
     // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
     let standing = agent.guard.standing_for(service, agent.standing());
     let mut table = agent.guard.arming_table(service);
-    let Builds { loaded, own, lacks_some } = agent.builds(service, program);
-    let lacks_module = lacks_some && own.is_none();
+    let Builds { heads, own, lacks_a_head, .. } = agent.builds(service, program);
+    let lacks_module = lacks_a_head && own.is_none();
     table.provisional = !standing.has_log() || !standing.may_block || lacks_module;
     if !standing.may_block {
         table.certified.clear();
     }
-    let bundles = Vec::from_iter(loaded.iter().filter_map(|it| Some(&**it.1.native()?.bundle())));
+    let bundles = Vec::from_iter(heads.iter().map(|it| &*it.1));
     table.tolerated = (!bundles.is_empty() && !lacks_module).then(|| tolerated(&bundles));
     let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
     let mut saved = saved.unwrap_or_default();
@@ -116,6 +116,7 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
     let kinds: BTreeSet<_> = linked().values().map(kind).collect();
     let (mut posts, mut cannot_replay) = (BTreeMap::new(), BTreeSet::new());
     for kind @ (name, program) in &kinds {
+        agent.note_use(name);
         let build = agent.builds(name, Some(*program)).own;
         posts.insert(kind.clone(), post(name, build));
         cannot_replay.extend((!can_replay(agent, name, build)).then(|| post(name, build)));

@@ -6,40 +6,67 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_host::{Detection, Finding};
+use cordon_host::{Detection, Finding, Input};
 use cordon_ledger::{BugId, BuildId, Digest, Signature};
 use cordon_native::identity::Identity;
 use cordon_native::{BugName, Class, SHORT_READ_BYTES, TRANSCRIPT_FORMAT};
+use cordon_replay::Bundle;
 use cordon_sandbox::{Elsewhere, Fault, Outcome, Program};
 
 use crate::guard::trim::trim;
-use crate::shared::Agent;
+use crate::locks::{read_lock, write_lock};
 use crate::shared::fitting::{cut_to_fit, shortest};
+use crate::shared::{Agent, EngineEvent};
 
 pub(crate) struct Builds {
     /// The server's own build comes first, and then the others from the newest to the oldest.
     pub loaded: Vec<(BuildId, Arc<Program>)>,
-    /// The newest of those that has the server's program and libraries.
+    /// The heads of those, and of the builds that are on their way, in the same order.
+    pub heads: Vec<(BuildId, Arc<Bundle>)>,
+    /// The newest of the heads that has the server's program and libraries.
     pub own: Option<BuildId>,
+    /// Whether some build is not loaded.
     pub lacks_some: bool,
+    /// Whether the host has not even the head of some build.
+    pub lacks_a_head: bool,
 }
 
 impl Agent {
     /// The enrolled builds of `service`, for a `server` of it or for none.
     pub fn builds(&self, service: &str, server: Option<Identity>) -> Builds {
-        let services = self.guard.services();
-        let load = |(id, build): (_, &cordon_ledger::Build)| {
-            Some((id, self.programs.get(build.module.digest)?))
-        };
-        let mut loaded = Vec::from_iter(services.enrolled(service).filter_map(load));
-        let lacks_some = loaded.len() < services.enrolled(service).count();
-        loaded.retain(|it| !it.1.is_retired());
-        let identity =
-            |it: &(BuildId, Arc<Program>)| Some((it.0, it.1.native()?.bundle().identity()));
-        let own =
-            server.and_then(|it| it.find(&Vec::from_iter(loaded.iter().filter_map(identity))));
+        let (mut loaded, mut heads, mut lacks_some, mut lacks_a_head) =
+            (Vec::new(), Vec::new(), false, false);
+        for (id, build) in self.guard.services().enrolled(service) {
+            let (program, head) =
+                (self.programs.get(build.module.digest), self.programs.head(build.module.digest));
+            lacks_some |= program.is_none();
+            lacks_a_head |= program.is_none() && head.is_none();
+            loaded.extend(program.filter(|it| !it.is_retired()).map(|it| (id, it)));
+            heads.extend(head.map(|it| (id, it)));
+        }
+        let identities = || Vec::from_iter(heads.iter().map(|it| (it.0, it.1.identity())));
+        let own = server.and_then(|it| it.find(&identities()));
         loaded.sort_by_key(|it| Some(it.0) != own);
-        Builds { own, lacks_some, loaded }
+        heads.sort_by_key(|it| Some(it.0) != own);
+        Builds { loaded, heads, own, lacks_some, lacks_a_head }
+    }
+
+    /// Has the hosts that will check a `server`'s fault start their sandboxes, while this one makes its evidence.
+    pub fn announce_search(&self, service: &str, server: Identity, fault: BugName) {
+        let Builds { loaded, .. } = self.builds(service, Some(server));
+        if let Some(&(build, _)) = loaded.first() {
+            self.post(EngineEvent::Searching(Signature { build, bug: fault.id() }));
+        }
+    }
+
+    /// Has the host hold the builds of a service that one of its servers or callers uses.
+    pub fn note_use(&self, service: &str) {
+        if !read_lock(&self.used_services).contains(service)
+            && self.guard.active_build(service).is_some()
+            && write_lock(&self.used_services).insert(service.into())
+        {
+            self.post(EngineEvent::Input(Input::Used(service.into())));
+        }
     }
 
     /// Carries out [`cordon_host::Action::Follow`]. Returns `None` if a replay could not be run.

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_host::{CheckedPage, Detection, Input, Lease, Protocol, Reply, Sandboxes, Standing};
-use cordon_ledger::{Digest, TRIMMED_BYTES};
+use cordon_ledger::{Digest, Signature, TRIMMED_BYTES};
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Reader, Store};
 use tokio::sync::{Semaphore, oneshot};
@@ -66,6 +66,8 @@ pub(crate) enum EngineEvent {
     SandboxesTried {
         has_failed: bool,
     },
+    /// The agent is making evidence that will probably be for this signature. Each report in its turn sends one.
+    Searching(Signature),
     Stop,
 }
 
@@ -93,6 +95,10 @@ pub(crate) struct Agent {
     pub detections: DetectionQueue,
     pub programs: Programs,
     pub warming: Warming,
+    /// Where sandboxes start that a detector has said it will need.
+    pub standby_starts: Lane,
+    /// The services of which the host has been told that its servers or callers use them.
+    pub used_services: RwLock<BTreeSet<String>>,
     /// What the latest trials of the sandboxes have shown.
     pub sandboxes: Mutex<Sandboxes>,
     /// The modules on which a replay has failed since, perhaps because of its input.

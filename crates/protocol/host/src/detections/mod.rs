@@ -244,7 +244,7 @@ impl Detections {
         &mut self,
         cx: Context,
         current_until: Time,
-        modules: &Modules,
+        modules: &mut Modules,
         intake: &mut Intake,
         out: &mut Outbox,
     ) {
@@ -256,6 +256,10 @@ impl Detections {
         for capture in self.captures.values_mut() {
             capture.follow_log(cx, cx.now < current_until);
             submit(cx, capture, intake, out);
+            // The input may have to be tried on the service's other builds.
+            if let Some(build) = cx.chain.services().build(capture.origin.build) {
+                modules.on_used(cx, &build.module.name);
+            }
         }
         if cx.now < current_until {
             self.replace_unwitnessed(cx, intake, out);
@@ -274,6 +278,11 @@ impl Detections {
         if self.following.is_none() {
             self.follow_next(cx, modules, &mut out.actions);
         }
+    }
+
+    /// The builds on which the kept inputs were detected.
+    pub fn builds(&self) -> impl Iterator<Item = cordon_ledger::BuildId> {
+        self.captures.values().map(|it| it.origin.build)
     }
 
     /// An input may be too slow or too racy for any witness. So the inputs for a signature that finds none take turns.

@@ -75,6 +75,8 @@ impl Host {
                 self.membership.keys_mut().set_saved(epoch, saved)
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
+            Input::Head(digest) => self.storage.modules.on_head(digest),
+            Input::Used(service) => self.storage.modules.on_used(cx, &service),
             Input::Module { digest, loaded } => {
                 self.storage.modules.on_loaded(cx, digest, loaded, &mut out.actions);
                 self.detections.on_news();
@@ -186,9 +188,8 @@ impl Host {
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
 
             Message::Transfer(transfer::Message::ModuleExtent(digest, extent)) => {
-                if self.gossip.overlay().neighbours.contains(&from) {
-                    self.storage.modules.on_extent(cx.now, from, digest, extent);
-                }
+                let is_neighbour = self.gossip.overlay().neighbours.contains(&from);
+                self.storage.modules.on_extent(cx.now, (from, is_neighbour), digest, extent);
             }
             Message::Transfer(message) => {
                 if let Some(query) = self.storage.on_message(cx, from, message, &mut out.actions) {
@@ -264,6 +265,7 @@ impl Host {
             Message::HasOriginal { .. } | Message::Original(_) | Message::Tallies(..) => {}
             Message::DiskFailing(_) | Message::Harms(..) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}
+            Message::Standby(_) => {}
         }
     }
 

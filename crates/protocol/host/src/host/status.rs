@@ -116,7 +116,7 @@ impl Host {
             Some(NotReady::Removed)
         } else if !self.startup.is_ready() {
             Some(NotReady::CatchingUp)
-        } else if self.chain.services().iter().any(|(name, _)| self.build_in_use(name).is_none()) {
+        } else if self.needs().keys().any(|name| self.build_in_use(name).is_none()) {
             Some(NotReady::NoModule)
         } else {
             None

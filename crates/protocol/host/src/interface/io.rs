@@ -30,6 +30,17 @@ pub enum Job {
     Other(u64),
 }
 
+/// Why a host holds a service's builds, from the least pressing reason to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// It has a seat, or could be given one.
+    Seat,
+    /// It is among the service's witnesses.
+    Witness,
+    /// Its own servers or callers use the service.
+    Own,
+}
+
 /// Something that has happened, which the shell tells the host.
 #[derive(Debug)]
 pub enum Input {
@@ -93,6 +104,10 @@ pub enum Input {
         digest: Digest,
         loaded: bool,
     },
+    /// Answers [`Action::LoadHead`], if the chunks had all of the head.
+    Head(Digest),
+    /// A server or a caller on this host uses this service, so the host must hold its builds from now on.
+    Used(String),
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
     /// Writes of the store have begun to fail or to hang, or work again.
@@ -178,6 +193,12 @@ pub enum Action {
         module: Module,
         fetched: Option<Bytes>,
         vet: bool,
+    },
+    /// These are the first chunks of a module that is being fetched, and have been checked against its digest. If they
+    /// have all that arming a server takes, which is the module's *head*, keep that until the module is loaded.
+    LoadHead {
+        module: Module,
+        chunks: Vec<Bytes>,
     },
     /// Unload this module, at once. No load of it is under way.
     UnloadModule(Digest),

@@ -14,7 +14,7 @@ pub enum NotReady {
     Removed,
     /// It has started, and is not yet sure that it has the whole log.
     CatchingUp,
-    /// It lacks the module of a service's active build.
+    /// It lacks the module of the active build of a service that it needs. Its other services are not affected.
     NoModule,
     /// Fewer than f+1 members have shown lately that this host has every signature.
     Isolated,

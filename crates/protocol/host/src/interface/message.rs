@@ -126,6 +126,9 @@ pub enum Message {
     WantHarms(u64),
     /// A host that has any also answers `WantState` with this. The operator then asks for that one's two parts by themselves.
     Harms(u64, Vec<Harm>),
+    /// A detector is making evidence, probably for this signature, so the receiver may start that build's sandbox.
+    /// The shell sends and reads this.
+    Standby(Signature),
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.

@@ -146,7 +146,9 @@ impl Offer {
 
     fn ask_witnesses(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
         let Candidate { signature, input, .. } = self.candidate.clone();
-        let hosts = cx.chain.fleet().hosts().filter(|&host| self.may_ask(cx, host));
+        let among = cx.chain.witnesses_of(signature.build);
+        let has_build = |&host: &HostId| among.include(host) || cx.chain.holds_every_build(host);
+        let hosts = cx.chain.fleet().hosts().filter(has_build).filter(|&it| self.may_ask(cx, it));
         let witnesses = hosts.sample(rng, cx.chain.committee().quorum());
         self.awaited.extend(&witnesses);
         out.push(Action::send(witnesses, Message::Check { signature, input }));

@@ -160,3 +160,22 @@ fn a_module_that_fails_to_load_is_tried_again_soon_and_then_seldom() {
     }
     assert_eq!(fetched_at, [0, 1, 3, 7, 15, 31, 61, 91]);
 }
+
+#[test]
+fn a_retired_module_is_kept_only_if_it_has_a_signature() {
+    let (mut chain, mut now) = (genesis_chain(), Time::ZERO);
+    let [plain, signed] = [&b"plain"[..], b"signed"].map(module_of);
+    for module in [&plain, &signed] {
+        let entry = command(&chain, Command::Enrol(module.clone()));
+        certify(&mut chain, &[entry]);
+        if *module == signed {
+            certify(&mut chain, &[Entry::Signature(Signature { build: BuildId(2), bug: [1; 16] })]);
+        }
+        let entry = command(&chain, Command::Retire { service: module.name.clone() });
+        certify(&mut chain, &[entry]);
+    }
+    let mut host = start(chain, ordinary::<1>()[0], Epoch(0));
+    assert_eq!(host.modules_to_keep(), None, "a host that is behind may lack a signature");
+    make_current(&mut host, &mut now);
+    assert_eq!(host.modules_to_keep(), Some([Digest::default(), signed.digest].into()));
+}

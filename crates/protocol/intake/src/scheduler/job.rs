@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cordon_ledger::{BackedCandidate, Candidate, Context, HostId, Signature};
 
-use crate::assign::{aggregators, witnesses};
+use crate::assign::{aggregators, witnesses_for};
 use crate::config::{LARGE_INPUT_BYTES, NEAR_WITNESSES, TRUSTED_PLACE};
 
 pub(crate) struct ReplayJob {
@@ -82,9 +82,9 @@ impl Task {
     /// The origin of a task that `sender` has asked for.
     pub fn origin(&self, cx: Context, sender: HostId) -> Origin {
         let is_assigned = match self {
-            Self::Check { .. } => {
-                witnesses(cx.chain, sender).take(NEAR_WITNESSES).any(|host| host == cx.me)
-            }
+            Self::Check { signature, .. } => witnesses_for(cx.chain, sender, signature.build)
+                .take(NEAR_WITNESSES)
+                .any(|host| host == cx.me),
             Self::Restoration { .. } => false,
             Self::Handoff { signature, .. } => {
                 sender.as_operator().is_some()
@@ -105,7 +105,8 @@ fn has_assigned_reporters(cx: Context, sender: HostId, candidate: &Candidate) ->
     if cx.chain.outgoing().has(sender) || cx.chain.committee().has(sender) {
         return true;
     }
-    let list = [sender].into_iter().chain(witnesses(cx.chain, sender));
+    let list =
+        [sender].into_iter().chain(witnesses_for(cx.chain, sender, candidate.signature.build));
     let list = Vec::from_iter(list.take(NEAR_WITNESSES));
     let place = |host| list.iter().position(|&other| other == host).unwrap_or(NEAR_WITNESSES);
     candidate.reporters().map(place).sum::<usize>() < TRUSTED_PLACE * candidate.reports.len()

@@ -4,6 +4,7 @@ pub(crate) mod bug_table;
 pub(crate) mod builds;
 pub(crate) mod chunks;
 pub(crate) mod family;
+pub(crate) mod holders;
 pub(crate) mod lifted;
 pub(crate) mod module;
 pub(crate) mod observation;

@@ -54,6 +54,8 @@ impl Cost {
 pub struct Kept {
     /// What the sandbox has ready for good. It is `None` if it has not been told, or has lost its program.
     pub level: Option<Keep>,
+    /// Whether its program is running or starting, even if not for good.
+    pub is_running: bool,
     pub cost: Option<Cost>,
     pub last_used: Option<Instant>,
 }
@@ -81,6 +83,14 @@ impl Sandbox {
         Ok(())
     }
 
+    /// Starts the program for a replay that may come `within` this time. That does not count as a use.
+    pub fn expect_replay(&self, within: Duration) -> Result<(), Error> {
+        self.0.running_snapshot()?;
+        let mut state = self.0.state();
+        state.expected_until = Some(Instant::now() + within);
+        Ok(self.0.time_idleness(&mut state).inspect_err(|_| state.snapshot = None)?)
+    }
+
     /// Unpacks the files and makes the namespaces, unless they are there.
     pub fn prepare(&self) -> Result<(), Error> {
         let unpacked = cache::unpack(&self.0.bundle, &self.0.cache, Check::Listing)?;
@@ -97,7 +107,12 @@ impl Sandbox {
     pub fn kept(&self) -> Kept {
         let state = self.0.state();
         let level = state.keep.filter(|&it| it < Keep::Program || state.snapshot.is_some());
-        Kept { level, cost: state.cost, last_used: state.last_used }
+        Kept {
+            level,
+            is_running: state.snapshot.is_some() || state.starter.is_some(),
+            cost: state.cost,
+            last_used: state.last_used,
+        }
     }
 
     /// Learns the program's [`Cost`] from an earlier start on this machine. Returns whether there was one.
@@ -122,7 +137,8 @@ impl Sandbox {
 impl State {
     /// How long until the program has been idle for long enough to stop, unless it has been.
     fn idle_in(&self) -> Option<Duration> {
-        IDLE_MAX.checked_sub(self.last_used?.elapsed())
+        let until = self.last_used.map(|it| it + IDLE_MAX).max(self.expected_until);
+        until?.checked_duration_since(Instant::now())
     }
 
     fn keeps_running(&self) -> bool {

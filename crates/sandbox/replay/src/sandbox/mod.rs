@@ -93,6 +93,7 @@ struct State {
     dropped: bool,
     discards_files: bool,
     last_used: Option<Instant>,
+    expected_until: Option<Instant>,
 }
 
 impl Sandbox {
@@ -118,6 +119,7 @@ impl Sandbox {
             dropped: false,
             discards_files: false,
             last_used: None,
+            expected_until: None,
         };
         let (state, changed) = (Mutex::new(state), Condvar::new());
         let (jail, lifts, entrances, trials) = Default::default();

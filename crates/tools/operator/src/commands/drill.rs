@@ -39,7 +39,7 @@ pub(crate) fn drill(session: &mut Session) -> Result<Drill> {
     let all = session.hosts();
     let up: Vec<HostId> =
         session.query_presence(&all, limits::THOROUGH_PASSES).into_keys().collect();
-    let detectors = ready_detectors(session)?;
+    let detectors = ready_detectors(session, [signature.build].into())?;
 
     let started = Instant::now();
     let exploits = Exploits::from([(signature, input.into())]);

@@ -1,18 +1,27 @@
-//! Gets each enrolled build's module as soon as the log names it, long before an outbreak.
+//! Gets the modules that this host needs as soon as the log names them, long before an outbreak.
+//!
+//! It loads every live module that its disk has. It fetches those that it [needs](Need), a few at a time. Its own
+//! services come first, and of those the start of each file, which is all that arming a server takes.
 //!
 //! This is the one owner of which modules are loaded: the shell loads and unloads only when it is told
 //! to. A module is never unloaded while it is being loaded, so the two cannot cross.
 
+mod needs;
 mod relay;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cordon_ledger::{BuildId, Context, Digest, HostId, Module, Time};
 use rand::rngs::StdRng;
 
-use crate::interface::{Action, Message, Query, transfer};
-use crate::limits::{CHUNK_BYTES, PROPOSED_MODULE_FOR, UNLOADABLE_MODULE_FOR};
+use crate::interface::{Action, Message, Need, Query, transfer};
+use crate::limits::{
+    CHUNK_BYTES, MODULE_DOWNLOADS_MAX, MODULE_HEAD_DOWNLOADS_MAX, PROPOSED_MODULE_FOR,
+    UNLOADABLE_MODULE_FOR,
+};
+use needs::Needs;
 use relay::Relay;
 
 /// A module that is wanted, and is not loaded or has yet to be vetted.
@@ -25,6 +34,43 @@ struct Wanted {
     relay: Option<Relay>,
     /// How often a fetched copy has failed to load.
     failures: u32,
+    /// Whether it was asked for by itself, whatever this host needs of its service.
+    is_asked_for: bool,
+    /// Whether the shell has its head, which is the part that arms servers.
+    has_head: bool,
+}
+
+/// The order in which modules are fetched.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// The committee is waiting to vote on it.
+    Proposed,
+    /// A server of this host may be waiting to be armed.
+    OwnHead,
+    Own,
+    Witness,
+    Other,
+}
+
+impl Wanted {
+    /// It has none if it need not be fetched.
+    fn turn(&self, needs: &Needs) -> Option<Turn> {
+        match needs.of(&self.module.name) {
+            _ if self.proposed.is_some() => Some(Turn::Proposed),
+            Some(Need::Own) => Some(if self.has_head { Turn::Own } else { Turn::OwnHead }),
+            Some(Need::Witness) => Some(Turn::Witness),
+            Some(Need::Seat) => Some(Turn::Other),
+            None => self.is_asked_for.then_some(Turn::Other),
+        }
+    }
+
+    fn show_head(&mut self, needs: &Needs, out: &mut Vec<Action>) {
+        if self.turn(needs) == Some(Turn::OwnHead)
+            && let Some(chunks) = self.relay.as_mut().and_then(Relay::longer_prefix)
+        {
+            out.push(Action::LoadHead { module: self.module.clone(), chunks });
+        }
+    }
 }
 
 #[derive(PartialEq)]
@@ -43,7 +89,12 @@ pub(crate) struct Modules {
     /// The loads that the shell has yet to answer, marked in the same way.
     loading: BTreeMap<Digest, bool>,
     wanted: BTreeMap<Digest, Wanted>,
-    /// Whether the host has had every module at some time since it caught up.
+    /// The live modules that are not on the disk, and that this host does not need.
+    absent: BTreeMap<Digest, Module>,
+    needs: Needs,
+    /// The downloads whose turn it is. It is `None` if they must be chosen again at once.
+    running: Option<Vec<Digest>>,
+    /// Whether the host has had every module that it needs at some time since it caught up.
     has_had_all: bool,
 }
 
@@ -57,8 +108,38 @@ impl Modules {
         self.loaded.get(&digest) == Some(&true)
     }
 
+    pub fn needs(&self) -> &Arc<BTreeMap<String, Need>> {
+        &self.needs.by_service
+    }
+
+    /// Whether the host has every live module that it needs.
     pub fn has_all(&self, cx: Context) -> bool {
-        live(cx).all(|module| self.has(module.digest))
+        live(cx).all(|module| self.has(module.digest) || self.needs.of(&module.name).is_none())
+    }
+
+    /// The modules that are loaded or wanted, whether or not they are live.
+    pub fn in_use(&self) -> BTreeSet<Digest> {
+        self.loaded.keys().chain(self.wanted.keys()).chain(self.loading.keys()).copied().collect()
+    }
+
+    /// This host's own servers or callers use the service.
+    pub fn on_used(&mut self, cx: Context, service: &str) {
+        self.needs.on_used(cx, service);
+    }
+
+    /// Call this after every input. It begins to fetch the modules that have come to be needed.
+    pub fn follow_needs(&mut self, cx: Context, out: &mut Vec<Action>) {
+        if self.needs.review(cx) {
+            let is_needed = |_: &Digest, it: &mut Module| self.needs.of(&it.name).is_some();
+            for (_, module) in Vec::from_iter(self.absent.extract_if(.., is_needed)) {
+                self.look_for(&module, None, out);
+            }
+            // A module that arrived before its service was used may take long to save and load.
+            for wanted in self.wanted.values_mut().filter(|it| it.stage == Stage::Fetched) {
+                wanted.show_head(&self.needs, out);
+            }
+            self.running = None;
+        }
     }
 
     /// Call this after every input, once the host has caught up.
@@ -95,7 +176,11 @@ impl Modules {
     pub fn has_looked_for_all(&self, cx: Context) -> bool {
         let is_missing =
             |digest| self.wanted.get(&digest).is_some_and(|it| !matches!(it.stage, Stage::Looking));
-        live(cx).all(|module| self.has(module.digest) || is_missing(module.digest))
+        live(cx).all(|module| {
+            self.has(module.digest)
+                || is_missing(module.digest)
+                || self.absent.contains_key(&module.digest)
+        })
     }
 
     /// Wants the module of every live build, and gives up the others unless they are `still_needed`.
@@ -105,17 +190,38 @@ impl Modules {
         still_needed: impl Fn(Digest) -> bool,
         out: &mut Vec<Action>,
     ) {
-        let keeps = |digest| live(cx).any(|module| module.digest == digest) || still_needed(digest);
+        let live_digests = BTreeSet::from_iter(live(cx).map(|module| module.digest));
+        let keeps = |digest| live_digests.contains(&digest) || still_needed(digest);
+        self.absent.retain(|digest, _| live_digests.contains(digest));
         self.wanted.retain(|&digest, wanted| wanted.proposed.is_some() || keeps(digest));
         let retired = self.loaded.extract_if(.., |&digest, _| !keeps(digest));
         let idle = retired.filter(|(digest, _)| !self.loading.contains_key(digest));
         out.extend(idle.map(|(digest, _)| Action::UnloadModule(digest)));
-        live(cx).for_each(|module| self.want(module, None, out));
+        self.needs.on_services_changed();
+        self.follow_needs(cx, out);
+        for module in live(cx) {
+            if !self.absent.contains_key(&module.digest) {
+                self.look_for(module, None, out);
+            }
+        }
     }
 
     /// Has the shell load `module`, which is fetched if that fails. For a module that is not
     /// enrolled yet, `proposed` says who offers it, and when. It is then vetted too.
     pub fn want(
+        &mut self,
+        module: &Module,
+        proposed: Option<(HostId, Time)>,
+        out: &mut Vec<Action>,
+    ) {
+        self.absent.remove(&module.digest);
+        self.look_for(module, proposed, out);
+        self.wanted.entry(module.digest).and_modify(|it| it.is_asked_for = true);
+        self.running = None;
+    }
+
+    /// Like [`Self::want`], but a module that the disk lacks is fetched only if this host needs its service.
+    fn look_for(
         &mut self,
         module: &Module,
         proposed: Option<(HostId, Time)>,
@@ -142,6 +248,8 @@ impl Modules {
                 stage: Stage::Looking,
                 relay: None,
                 failures: 0,
+                is_asked_for: false,
+                has_head: false,
             },
         );
         if !self.loading.contains_key(&digest) {
@@ -159,11 +267,15 @@ impl Modules {
 
     pub fn on_loaded(&mut self, cx: Context, digest: Digest, loaded: bool, out: &mut Vec<Action>) {
         let vetted = self.loading.remove(&digest) == Some(true);
+        self.running = None;
         let Some(wanted) = self.wanted.get_mut(&digest) else {
             // The log has retired the module since it was asked for.
             return out.extend((!self.has(digest)).then_some(Action::UnloadModule(digest)));
         };
         let needs_vetting = wanted.proposed.is_some();
+        if !loaded && wanted.turn(&self.needs).is_none() {
+            return self.absent.extend(self.wanted.remove(&digest).map(|it| (digest, it.module)));
+        }
         if !loaded {
             let is_hopeless = matches!(wanted.stage, Stage::Fetched) && vetted == needs_vetting;
             let pause = (UNLOADABLE_MODULE_FOR.start * (1 << wanted.failures.min(8)))
@@ -180,6 +292,11 @@ impl Modules {
         } else {
             self.wanted.remove(&digest);
         }
+    }
+
+    pub fn on_head(&mut self, digest: Digest) {
+        self.wanted.entry(digest).and_modify(|it| it.has_head = true);
+        self.running = None;
     }
 
     fn fetching(&mut self, digest: Digest) -> Option<&mut Relay> {
@@ -213,8 +330,16 @@ impl Modules {
             .then(|| transfer::Message::ModuleExtent(digest, download.extent()).into()))
     }
 
-    pub fn on_extent(&mut self, now: Time, neighbour: HostId, digest: Digest, extent: u32) {
-        self.fetching(digest).into_iter().for_each(|it| it.on_extent(now, neighbour, extent));
+    pub fn on_extent(
+        &mut self,
+        now: Time,
+        (from, is_neighbour): (HostId, bool),
+        digest: Digest,
+        extent: u32,
+    ) {
+        if let Some(relay) = self.fetching(digest).filter(|it| is_neighbour || it.asks(from)) {
+            relay.on_extent(now, from, extent);
+        }
     }
 
     pub fn on_hashes(&mut self, now: Time, from: HostId, digest: Digest, hashes: Vec<Digest>) {
@@ -235,7 +360,9 @@ impl Modules {
         if let Some(whole) =
             self.fetching(digest).and_then(|it| it.on_chunk(cx, from, chunk, neighbours, out))
         {
+            self.wanted.entry(digest).and_modify(|it| it.show_head(&self.needs, out));
             self.load(digest, Some(whole), out);
+            self.running = None;
         }
     }
 
@@ -249,15 +376,56 @@ impl Modules {
         self.wanted.retain(|_, wanted| {
             wanted.proposed.is_none_or(|(_, since)| cx.now < since + PROPOSED_MODULE_FOR)
         });
-        for wanted in self.wanted.values_mut().filter(|it| it.stage == Stage::Fetching) {
-            let proposer = wanted.proposed.map(|(host, _)| host);
-            wanted.relay.iter_mut().for_each(|it| it.on_tick(cx, proposer, neighbours, rng, out));
+        let running = self.choose_downloads(cx.now);
+        for digest in &running {
+            let Some(wanted) = self.wanted.get_mut(digest) else { continue };
+            let Some(relay) = &mut wanted.relay else { continue };
+            relay.on_tick(cx, wanted.proposed.map(|(host, _)| host), neighbours, rng, out);
+            wanted.show_head(&self.needs, out);
         }
+        self.running = Some(running);
+    }
+
+    /// A download that gets nowhere takes no place, so a module that nobody has holds up no other.
+    fn choose_downloads(&self, now: Time) -> Vec<Digest> {
+        let fetching = self.wanted.iter().filter(|it| it.1.stage == Stage::Fetching);
+        let mut queue = Vec::from_iter(fetching.filter_map(|(&digest, it)| {
+            Some((it.turn(&self.needs)?, digest, it.relay.as_ref()?.is_stalled(now)))
+        }));
+        queue.sort_unstable();
+        // The modules that the shell has yet to save are in memory too.
+        let unsaved = self.wanted.values().filter(|it| it.stage == Stage::Fetched).count();
+        // Peers serve a host at a fixed rate, which its own services need not share.
+        let awaits_own = queue.iter().any(|it| matches!(it, (Turn::OwnHead | Turn::Own, _, false)));
+        let mut taken = 0;
+        queue.retain(|&(turn, _, is_stalled)| {
+            let places = match turn {
+                Turn::Proposed => usize::MAX,
+                Turn::OwnHead => MODULE_HEAD_DOWNLOADS_MAX,
+                Turn::Own => MODULE_DOWNLOADS_MAX,
+                Turn::Witness | Turn::Other if awaits_own => 0,
+                Turn::Witness | Turn::Other => MODULE_DOWNLOADS_MAX.saturating_sub(unsaved),
+            };
+            let runs = is_stalled || taken < places;
+            taken += usize::from(runs && !is_stalled);
+            runs
+        });
+        queue.into_iter().map(|it| it.1).collect()
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        let fetching = self.wanted.values().filter(|it| it.stage == Stage::Fetching);
-        fetching.flat_map(|it| &it.relay).map(Relay::next_tick).min()
+        let relay = |digest| self.wanted.get(digest).filter(|it| it.stage == Stage::Fetching);
+        match &self.running {
+            Some(running) => running
+                .iter()
+                .filter_map(relay)
+                .flat_map(|it| &it.relay)
+                .map(Relay::next_tick)
+                .min(),
+            None => {
+                self.wanted.values().any(|it| it.stage == Stage::Fetching).then_some(Time::ZERO)
+            }
+        }
     }
 }
 

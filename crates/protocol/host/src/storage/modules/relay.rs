@@ -2,12 +2,14 @@
 //!
 //! Only the members have a new module at first. A few hosts turn to them, and tell their neighbours how far they have
 //! come. The module then streams through the fleet, so its time is that of one copy and not of one for each hop.
+//!
+//! If only some hosts witness for the module's service, few neighbours have it. The host then asks its nearest witnesses too.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cordon_fetch::Download;
-use cordon_ledger::{Context, Digest, HostId, Module, Time};
+use cordon_ledger::{Context, Digest, HostId, Module, Time, Witnesses};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -15,7 +17,7 @@ use rand::seq::SliceRandom;
 use crate::interface::{Action, Message, transfer};
 use crate::limits::{
     MODULE_CREDIT_PER_CHUNK, MODULE_EXTENT_EVERY, MODULE_EXTENT_LASTS, MODULE_FLEET_BYTES_PER_US,
-    MODULE_WAIT_MAX,
+    MODULE_STALLED_AFTER, MODULE_WAIT_MAX, MODULE_WITNESSES_ASKED,
 };
 
 pub(super) struct Relay {
@@ -30,10 +32,23 @@ pub(super) struct Relay {
     told: u32,
     /// When the last new chunk arrived.
     progressed: Option<Time>,
+    /// When the download first had its turn.
+    began: Option<Time>,
+    witnesses: Witnesses,
+    /// The witnesses that it asks besides the neighbours.
+    further_sources: Vec<HostId>,
+    /// How many chunks the shell has been shown.
+    shown: u32,
 }
 
 impl Relay {
     pub fn new(cx: Context, module: Module, starts: Time) -> Self {
+        let witnesses = cx.chain.witness_share().of(cx.chain, &module.name);
+        let nearest = || {
+            cordon_intake::witnesses_among(cx.chain, cx.me, witnesses).take(MODULE_WITNESSES_ASKED)
+        };
+        let further_sources =
+            if witnesses.are_every_host() { Vec::new() } else { nearest().collect() };
         let download = Download::new(module, cx.chain.fleet().genesis().round_trip);
         Self {
             download,
@@ -43,7 +58,30 @@ impl Relay {
             extents: BTreeMap::new(),
             told: 0,
             progressed: None,
+            began: None,
+            witnesses,
+            further_sources,
+            shown: 0,
         }
+    }
+
+    pub fn asks(&self, host: HostId) -> bool {
+        self.further_sources.contains(&host)
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        let last = self.progressed.max(self.began);
+        now < self.starts || last.is_some_and(|at| now >= at + MODULE_STALLED_AFTER)
+    }
+
+    /// The chunks from the first on, if there are many more than at the last such answer.
+    pub fn longer_prefix(&mut self) -> Option<Vec<Bytes>> {
+        let extent = self.download.extent();
+        let enough = self.shown + self.shown.clamp(1, MODULE_EXTENT_EVERY);
+        (extent > self.shown && extent >= enough.min(self.download.module().chunks())).then(|| {
+            self.shown = extent;
+            (0..extent).filter_map(|number| self.download.chunk(number).cloned()).collect()
+        })
     }
 
     /// Starts at once, if the download has yet to start.
@@ -103,6 +141,7 @@ impl Relay {
         if cx.now < self.next_tick() {
             return;
         }
+        self.began.get_or_insert(cx.now);
         let (committee, module) = (cx.chain.committee(), self.download.module());
         let members_from = *self.members_from.get_or_insert_with(|| match proposer {
             Some(_) => cx.now + MODULE_EXTENT_LASTS,
@@ -125,7 +164,13 @@ impl Relay {
         };
         let mut others = match proposer {
             Some(proposer) => vec![(proposer, u32::MAX)],
-            None => neighbours.iter().filter(is_source).map(extent).collect(),
+            None => {
+                let holds = |&&host: &&HostId| {
+                    self.witnesses.include(host) || cx.chain.holds_every_build(host)
+                };
+                let near = neighbours.iter().filter(holds).filter(|it| !self.asks(**it));
+                near.chain(&self.further_sources).filter(is_source).map(extent).collect()
+            }
         };
         others.shuffle(rng);
         sources.extend(others);

@@ -47,6 +47,17 @@ impl Verifier for Credulous {
 
 /// 31 seats and 12 datacenters, 80 ms between the farthest.
 pub fn genesis(hosts: u32, rotate_every: Time) -> Chain {
+    genesis_with(hosts, rotate_every, Vec::new(), 1)
+}
+
+/// The same with further `services`, and with one host in `per_eligible` eligible.
+pub fn genesis_with(
+    hosts: u32,
+    rotate_every: Time,
+    mut services: Vec<Module>,
+    per_eligible: u32,
+) -> Chain {
+    services.insert(0, Module { name: "toy".into(), digest: Digest::default(), bytes: 1 });
     let genesis = Genesis {
         operators: vec![Operator { key: Some(key("", HostId(0), 0).public()), link: [0; 32] }],
         operators_needed: 1,
@@ -59,12 +70,19 @@ pub fn genesis(hosts: u32, rotate_every: Time) -> Chain {
         replace_after: Time::from_secs(3600),
         retention: Default::default(),
         datacenters: (0..12).map(|number| format!("dc{number}")).collect(),
-        services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
+        services,
     };
     let record = |id: u32| {
         let [identity, term] = ["identity", "term"].map(|label| key(label, HostId(id), 0).public());
         let address = ([127, 0, 0, 1], 1).into();
-        HostRecord::new(identity, [0; 32], term, address, (id * 12 / hosts) as u8, true)
+        HostRecord::new(
+            identity,
+            [0; 32],
+            term,
+            address,
+            (id * 12 / hosts) as u8,
+            id.is_multiple_of(per_eligible),
+        )
     };
     let roster = Roster::draft(genesis, &Vec::from_iter((0..hosts).map(record))).unwrap();
     Chain::new(Arc::new(roster), Arc::new(Credulous))

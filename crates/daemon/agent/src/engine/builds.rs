@@ -1,0 +1,96 @@
+//! Looks after the builds' files, and carries the notices by which a detector has others start their sandboxes.
+//!
+//! The protocol itself never sees those notices, and nothing but time depends on them.
+
+use std::sync::{Arc, Mutex};
+
+use cordon_host::intake::{aggregators, first_wave};
+use cordon_host::{Host, Message};
+use cordon_ledger::{HostId, RateLimiter, Signature, Time};
+
+use crate::engine::{Engine, log_failure};
+use crate::files::old_modules::OldModules;
+use crate::limits::{
+    BUILDS_ALWAYS_WARM_ON_MEMBERS, MEMBER_STANDBY_BURST, OLD_MODULES_SWEPT_EVERY, STANDBY_BURST,
+    STANDBY_COST_FACTOR, STANDBY_COST_MIN, STANDBY_FOR,
+};
+use crate::locks::lock_mutex;
+
+pub(crate) struct Builds {
+    old_modules: Arc<Mutex<OldModules>>,
+    sweep_at: Time,
+    /// What other hosts' notices may still cost an ordinary host, and a member.
+    starts: [RateLimiter; 2],
+}
+
+impl Default for Builds {
+    fn default() -> Self {
+        let starts = [STANDBY_BURST, MEMBER_STANDBY_BURST].map(RateLimiter::new);
+        Self { old_modules: Arc::default(), sweep_at: OLD_MODULES_SWEPT_EVERY, starts }
+    }
+}
+
+impl Engine {
+    pub(super) fn sweep_modules(&mut self, host: &Host) {
+        let now = self.now();
+        if now < self.state.builds.sweep_at {
+            return;
+        }
+        self.state.builds.sweep_at = now + OLD_MODULES_SWEPT_EVERY;
+        let Some(keep) = host.modules_to_keep() else { return };
+        let (old, folder) =
+            (self.state.builds.old_modules.clone(), self.agent.config.data.join("modules"));
+        self.agent.workers.spawn(move || {
+            // A disk that hangs must not take one worker after another.
+            let mut old = old.try_lock().ok()?;
+            log_failure("delete a retired build", old.sweep(now, &folder, &keep))
+        });
+    }
+
+    /// A server of this host has had a fault, and the agent has begun to make evidence of it.
+    pub(super) fn on_searching(&mut self, host: &Host, signature: Signature) {
+        let chain = host.chain();
+        let mut to = first_wave(chain, host.id(), signature.build);
+        to.extend(aggregators(chain, host.id(), signature));
+        // In a storm, every detector's notice would reach each member just when it is busiest.
+        if chain.services().live().count() > BUILDS_ALWAYS_WARM_ON_MEMBERS {
+            to.extend(chain.committee().others(host.id()));
+        }
+        to.sort();
+        to.dedup();
+        self.net.send(self.now(), chain.fleet(), &to, &Message::Standby(signature));
+    }
+
+    /// Anyone may lie about this. So it fetches nothing, stops no other sandbox, and has a small share of one core.
+    pub(super) fn on_standby(&mut self, host: &Host, from: HostId, signature: Signature) {
+        let (chain, me, now) = (host.chain(), host.id(), self.now());
+        let build = chain.services().live_build(signature.build);
+        let Some(program) = build.and_then(|it| self.agent.programs.get(it.module.digest)) else {
+            return;
+        };
+        let Some(kept) = program.native().map(|it| it.kept()) else { return };
+        let is_member = chain.committee().has(me);
+        let is_assigned = || {
+            first_wave(chain, from, signature.build).contains(&me)
+                || aggregators(chain, from, signature).contains(&me)
+        };
+        let cost = (kept.cost.unwrap_or_default().start_up * STANDBY_COST_FACTOR)
+            .clamp(STANDBY_COST_MIN, STANDBY_BURST);
+        let starts = &mut self.state.builds.starts[usize::from(is_member)];
+        if kept.is_running
+            || now < starts.allowed_from()
+            || !chain.takes_reports(signature)
+            || !(is_member || is_assigned())
+        {
+            return;
+        }
+        starts.charge(now, cost);
+        let (agent, digest) = (self.agent.clone(), cordon_ledger::Digest(program.digest()));
+        self.tasks.spawn(async move {
+            let start = move || program.native().map(|it| it.expect_replay(STANDBY_FOR));
+            if let Some(Some(Err(_))) = agent.standby_starts.turn().await.run(start).await {
+                lock_mutex(&agent.failed_replays).insert(digest);
+            }
+        });
+    }
+}

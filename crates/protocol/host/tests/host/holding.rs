@@ -1,0 +1,146 @@
+//! In a fleet with many large builds, a host holds only those that it needs.
+
+use std::collections::BTreeSet;
+
+use cordon_host::transfer::Message as Transfer;
+use cordon_host::{Action, CHUNK_BYTES, Host, Input, Message, Need, Protocol, Recovery, Setup};
+use cordon_ledger::*;
+
+use crate::known_bugs::world::*;
+
+/// Two hundred services of 60 MB, and one host in twenty eligible. Each module's digest comes from `digest`.
+fn hosting_fleet(hosts: u32, digest: impl Fn(u32) -> Digest) -> Chain {
+    let module = |it| Module { name: format!("s{it:03}"), digest: digest(it), bytes: 60_000_000 };
+    genesis_with(hosts, HOUR, (0..200).map(module).collect(), 20)
+}
+
+fn holds(chain: &Chain, host: HostId, service: &str) -> bool {
+    chain.holds_every_build(host) || chain.witness_share().of(chain, service).include(host)
+}
+
+#[test]
+fn every_host_of_a_small_fleet_or_of_one_with_few_builds_witnesses_for_every_service() {
+    let small = genesis_with(
+        80,
+        HOUR,
+        vec![Module { name: "s".into(), digest: Digest::default(), bytes: 60_000_000 }],
+        1,
+    );
+    for chain in [small, genesis(2000, HOUR)] {
+        assert!(chain.witnesses_of(BuildId(0)).are_every_host());
+    }
+}
+
+#[test]
+fn each_service_has_witnesses_to_spare_and_each_host_few_services() {
+    let chain = hosting_fleet(4000, |_| Digest::default());
+    let (fleet, mut services) = (chain.fleet(), vec![0; 4000]);
+    for (build, _) in chain.services().live() {
+        let among = chain.witnesses_of(build);
+        let hosts = Vec::from_iter(fleet.hosts().filter(|&it| among.include(it)));
+        hosts.iter().for_each(|it| services[it.0 as usize] += 1);
+        let datacenters = BTreeSet::from_iter(hosts.iter().map(|&it| fleet.datacenter_of(it)));
+        assert!(hosts.len() >= 8 * 11 && datacenters.len() == 12, "{build:?}: {}", hosts.len());
+    }
+    assert!(services.iter().sum::<usize>() < 7 * 4000 && services.iter().all(|&it| it <= 20));
+}
+
+/// The hosts that lack the build are silent, as they would be about it.
+#[test]
+fn a_service_that_runs_on_one_host_is_confirmed_in_time_with_a_tenth_dead_or_a_datacenter_lost() {
+    let chain = hosting_fleet(1200, |_| Digest::default());
+    let detector = chain.fleet().hosts().find(|&it| !holds(&chain, it, "toy")).unwrap();
+    let is_next_door = |host| chain.fleet().datacenter_of(host) == Some(1);
+    let is_first_asked =
+        |host| cordon_host::intake::first_wave(&chain, detector, BuildId(0)).contains(&host);
+    let losses: [&dyn Fn(HostId) -> bool; 4] =
+        [&|_| false, &|it| lies(&chain, it, 10), &is_next_door, &is_first_asked];
+    for (which, is_lost) in losses.into_iter().enumerate() {
+        let mut world =
+            World::start(&chain, |it| it == detector || (holds(&chain, it, "toy") && !is_lost(it)));
+        world.detect(detector, input(1, 1, 1000));
+        let took = world.wait_until_confirmed(1, ms(3000));
+        println!("loss {which}: {took:?}");
+        assert!(took <= ms(1000), "loss {which}: {took:?}");
+    }
+}
+
+#[test]
+fn a_new_build_reaches_its_holders_and_a_host_that_comes_to_use_it_and_no_other() {
+    let chain = hosting_fleet(1200, |_| Digest::default());
+    let mut world = World::start(&chain, |_| true);
+    let file = Vec::from_iter((0..4_000_000).map(|at| (at % 251) as u8));
+    let module =
+        Module { name: "new".into(), digest: Digest::of_bytes(&file), bytes: file.len() as u32 };
+    let hashes = chunk_hashes(&file);
+    (world.file, world.holders) =
+        (Some((file.into(), hashes)), chain.committee().hosts().collect());
+    let mut signed = chain.draft(Command::Enrol(module));
+    signed.approve(chain.fleet().id(), 0, &key("", HostId(0), 0), Time::MAX);
+    for member in chain.committee().hosts() {
+        world.send_as_operator(member, Message::Submit(Entry::Command(Box::new(signed.clone()))));
+    }
+    let holders = BTreeSet::from_iter(chain.fleet().hosts().filter(|&it| holds(&chain, it, "new")));
+    let took = world.wait(ms(20_000), |it| it.holders == holders);
+    println!("{} holders took {took:?}", holders.len());
+    assert!(took <= ms(6000) && holders.len() < 200, "{took:?}");
+    world.run(ms(1000));
+    assert!(
+        world.holders == holders && world.hosts.values().all(|it| it.not_ready_because().is_none())
+    );
+
+    let user = chain.fleet().hosts().find(|it| !holders.contains(it)).unwrap();
+    world.step(user, Input::Used("new".into()));
+    assert_eq!(world.hosts[&user].not_ready_because(), Some(cordon_host::NotReady::NoModule));
+    let took = world.wait(ms(5000), |it| it.holders.contains(&user));
+    assert!(took <= ms(1000), "{took:?}");
+}
+
+#[test]
+fn an_empty_host_fetches_a_few_modules_at_a_time_and_first_the_head_of_its_own() {
+    let file = vec![7; 60_000_000];
+    let (own, hashes) = (Digest::of_bytes(&file), chunk_hashes(&file));
+    let chain = hosting_fleet(1200, |it| if it == 150 { own } else { Digest::of("other", &it) });
+    let is_idle = |it: &HostId| chain.holds_every_build(*it) && !chain.committee().has(*it);
+    let me = chain.fleet().hosts().find(is_idle).unwrap();
+    let setup = Setup { identity: key("identity", me, 0), ..crate::setup(me, Epoch(0)) };
+    let mut host = Host::new(Time::ZERO, setup, Recovery::new(chain.clone())).unwrap();
+    let mut step = |at, input| {
+        let mut actions = Vec::new();
+        host.step(ms(at), input, &mut actions);
+        host.step(ms(at), Input::Tick, &mut actions);
+        (actions, host.needs().get("s150").copied())
+    };
+    let asked = |actions: &[Action]| {
+        let asked = |action: &Action| match action {
+            Action::Send { to, message: Message::Transfer(Transfer::WantModuleHashes(it)) } => {
+                Some((*it, to[0]))
+            }
+            _ => None,
+        };
+        std::collections::BTreeMap::from_iter(actions.iter().filter_map(asked))
+    };
+    for (_, build) in chain.services().live() {
+        step(0, Input::Module { digest: build.module.digest, loaded: false });
+    }
+    let later = Vec::from_iter((1..20).flat_map(|at| step(100 * at, Input::Tick).0));
+    assert!((1..=4).contains(&asked(&later).len()) && !asked(&later).contains_key(&own));
+
+    let (actions, need) = step(1900, Input::Used("s150".into()));
+    assert_eq!(need, Some(Need::Own));
+    let from = asked(&actions)[&own];
+    step(1901, Input::Message { from, message: Transfer::ModuleHashes(own, hashes).into() });
+    let mut heads = |bytes: Vec<u8>| {
+        let message = Message::Module { digest: own, offset: 0, bytes: bytes.into() };
+        let actions = step(1902, Input::Message { from, message }).0;
+        actions
+            .iter()
+            .filter(|it| matches!(it, Action::LoadHead { chunks, .. } if chunks.len() == 1))
+            .count()
+    };
+    assert_eq!(heads(vec![0; CHUNK_BYTES]), 0, "a false chunk arms nothing");
+    assert_eq!(heads(file[..CHUNK_BYTES].into()), 1);
+
+    let later = Vec::from_iter((20..60).flat_map(|at| step(100 * at, Input::Tick).0));
+    assert!(asked(&later).len() > 8, "modules that nobody has must not hold up the rest");
+}

@@ -1,0 +1,69 @@
+//! Which hosts hold a service's builds for the fleet's sake, whether or not they run it.
+//!
+//! A host that can be seated holds every build, as it keeps the whole log. Each service also has a share of all hosts
+//! as its *witnesses*, chosen by a hash of its name. That share is the whole fleet, unless its builds are together
+//! over a budget and it has many hosts. `journal/decisions/holding-builds.md` gives the reasons.
+
+use crate::committees::draw::rank;
+use crate::limits::{WITNESSED_BYTES, WITNESSES_MIN, WITNESSES_PER_REPORT};
+use crate::{BuildId, Chain, Digest, HostId};
+
+/// The part of the fleet that witnesses for each service, in units of 2^-64. When it changes a little, few hosts gain
+/// or lose a service.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct WitnessShare(u64);
+
+/// The hosts that witness for one service.
+#[derive(Clone, Copy)]
+pub struct Witnesses {
+    share: WitnessShare,
+    seed: Digest,
+}
+
+impl Witnesses {
+    pub const EVERY_HOST: Self = Self { share: WitnessShare(u64::MAX), seed: Digest([0; 32]) };
+
+    pub fn are_every_host(self) -> bool {
+        self.share == Self::EVERY_HOST.share
+    }
+
+    pub fn include(self, host: HostId) -> bool {
+        rank(self.seed, host.0.into()) <= self.share.0
+    }
+}
+
+impl WitnessShare {
+    pub fn of(self, chain: &Chain, service: &str) -> Witnesses {
+        if self == Witnesses::EVERY_HOST.share {
+            return Witnesses::EVERY_HOST;
+        }
+        Witnesses {
+            share: self,
+            seed: Digest::of("cordon holders", &(chain.fleet().id(), service)),
+        }
+    }
+}
+
+impl Chain {
+    pub fn witness_share(&self) -> WitnessShare {
+        let part = |some: u64, all: u64| (u128::from(some) << 64) / u128::from(all.max(1));
+        let bytes = self.services().live().map(|it| u64::from(it.1.module.bytes)).sum();
+        let needed = WITNESSES_MIN + WITNESSES_PER_REPORT * self.committee().weak_quorum() as u64;
+        let share = part(WITNESSED_BYTES, bytes).max(part(needed, self.fleet().count() as u64));
+        WitnessShare(share.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// The witnesses of the build's service.
+    pub fn witnesses_of(&self, build: BuildId) -> Witnesses {
+        let build = self.services().build(build);
+        build.map_or(Witnesses::EVERY_HOST, |it| self.witness_share().of(self, &it.module.name))
+    }
+
+    /// A nominee has only seconds to accept its seat, which is too little to fetch a large fleet's builds.
+    pub fn holds_every_build(&self, host: HostId) -> bool {
+        self.fleet().is_eligible(host)
+            || self.committee().has(host)
+            || self.is_nominee(host)
+            || self.archivists().contains(&host)
+    }
+}

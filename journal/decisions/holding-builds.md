@@ -1,0 +1,66 @@
+# Who holds a build
+
+A host holds the builds of the services that it uses, of a hashed share of the others as a witness, and of all if it can be seated. It arms a server from the first chunks of a build, which the log's digest already proves. Nothing here changes the log or any stored format.
+
+## The problem
+
+Every host fetched, unpacked and started every build, all at once and in no order. With 50 builds of 36 MB a host needed 3.8 GB of disk, and a new one answered signed attacks for 53 to 66 s. Retired builds stayed for good. A hosting fleet has about 600 builds, and 50 deploys a day.
+
+## Arming
+
+A server needs the signatures, its build's identity and the tolerated faults. A false list of those would block good requests or disarm it, so it must be proved by the log.
+
+| Option | Verdict |
+|---|---|
+| Put a hash of the list in the log | The first plan. It needs a new kind of entry, an operator's command to allow it, and the whole file for each older build |
+| Put the list itself in the log | The same, and every host pays for every list |
+| **Read the head of the file as it arrives** | Chosen. The manifest and the table of sites come first in a build, and each chunk is already checked against the digest, by BLAKE3's tree. It works for every build since 0.2.0 |
+
+The host knows nothing of the file's layout. It shows the shell the chunks so far each time they have doubled, until the shell says that it has the head.
+Downloads take turns: proposed builds, the heads of the host's own services, the rest of those, its share as a witness, and then all others. Four run at a time, or sixteen for heads. One that has had no chunk for 2 s takes no place, so a build that nobody has holds up no other.
+
+## Witnesses
+
+| Option | Verdict |
+|---|---|
+| A detector asks its present witnesses to hold its builds | Detectors change each hour, so builds would move all the time. A new detector has no witnesses at first, and a liar can make hosts fetch |
+| A witness fetches when it is asked to replay | Seconds on the path |
+| A fixed number of hosts for each build | Each deploy would move to new hosts, and finding them means ranking the whole fleet |
+| **Each host whose hash with the service's name is under a threshold** | Chosen. One hash decides it, a deploy goes to the hosts that have the last one, and a change of the threshold moves few services |
+
+The threshold gives a host 384 MB on average, or a service 16 + 6(f+1) witnesses if that is more. So a small fleet holds everything, as before. A submitter keeps its own order of the fleet, and skips the hosts that are not witnesses. Its search goes on through all of those and all eligible hosts, so liars must silence about a hundred hosts to block a service.
+A liar now has one list for each service in which to look for accomplices near the top. That only buys a better place in a member's queue.
+
+In virtual time, with 1,200 hosts, 201 services, 12 GB of builds, 80 ms between the farthest datacenters and one detector that is no witness:
+
+| Lost | Confirmed after |
+|---|---|
+| Nothing | 80 ms |
+| A tenth of the hosts | 80 ms |
+| The next datacenter | 100 ms |
+| The whole first wave | 290 ms |
+
+A new build of 4 MB reached its 132 holders in 3.2 s, and no other host fetched it.
+
+A host of 0.3.0 asks witnesses that may lack the build, and then searches as if they were dead. Its first witnesses are in its own datacenter, which is upgraded with it, and a host loads whatever its disk has.
+
+## Members
+
+A nominee has 2 s to accept, and 600 builds are 22 GB. The next scheduled draw can be foreseen, but a second draw, a substitute and `cordon rotate` must all work at once. So every eligible host stores every build, as it keeps the whole log. It unpacks and starts none until it is nominated.
+Fetching only for the coming draw was not built. It would move 22 GB to 42 hosts each hour, and make `cordon rotate` stall for minutes.
+
+## Retired builds
+
+A file is deleted ten minutes after nothing names it: no live build, kept detection, unordered signature or copy of evidence that is under way. A build with a signature stays on every host that is eligible, has ordered anything, or is a replica of its evidence. So it has at least the copies that its evidence has. A host that is not current deletes nothing, and a module of 0.1.0 always stays.
+
+## Starting sandboxes during the search
+
+A detector that begins to make evidence sends `Standby` to its first wave of witnesses and its aggregators. They start that sandbox if it is cold, and keep it for 30 s.
+Members get it only in a fleet of over 16 builds. They have fewer all warm, and in a storm each detector's notice would reach them when they are busiest.
+A notice fetches nothing, and does not count as a use, so it pushes no other sandbox out. A witness takes it only from a host whose list it is on. Each start is charged twenty times its processor time, and at least 5 s. So liars get a twentieth of a core, and at worst they bring back the cold start.
+
+## What is left
+
+- A host forgets which services it uses when its agent restarts. It loads what its disk has, and fetches newer builds at the first use.
+- A live build that a host no longer needs stays on its disk until it is retired.
+- A build is in memory until it is whole, and no file is shared between builds.
