@@ -424,7 +424,8 @@ pub const SLOW_START_UP: Duration = Duration::from_millis(200);
 /// A machine with this many cores starts two sandboxes at a time in the background, and a smaller one starts one.
 pub const CORES_FOR_TWO_WARMERS: usize = 16;
 
-/// Each unpacked build is hashed this often, to find a disk's damage. Builds take turns, with this pause between two.
+/// Each build's file and its unpacked copy are hashed this often, to find a disk's damage. Builds take turns, with at
+/// least this pause between two.
 pub const SCRUB_EVERY: Duration = Duration::from_secs(3600);
 pub const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 

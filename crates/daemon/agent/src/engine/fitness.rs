@@ -103,6 +103,9 @@ fn fails_to_start(agent: &Agent, module: Digest) -> bool {
     let error = program.native().and_then(|sandbox| sandbox.start().err());
     if let Some(error) = error.as_ref().filter(|_| agent.can_start(module)) {
         tracing::error!(service = program.name(), %error, "this host cannot replay on a build");
+        if !agent.programs.is_whole(module).unwrap_or(false) {
+            agent.fetch_again(module);
+        }
     }
     error.is_some()
 }

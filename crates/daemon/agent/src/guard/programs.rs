@@ -145,6 +145,17 @@ impl Programs {
         write().inspect_err(|_| _ = fs::remove_file(&partial))
     }
 
+    /// Hashes a loaded module's file, and returns whether it is whole.
+    pub fn is_whole(&self, digest: Digest) -> io::Result<bool> {
+        let Some(file) = self.file(digest) else { return Ok(true) };
+        // Other threads share the descriptor's position.
+        let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; 1 << 16]);
+        while let length @ 1.. = file.read_at(&mut buffer, hasher.count())? {
+            hasher.update(&buffer[..length]);
+        }
+        Ok(hasher.finalize() == digest.0)
+    }
+
     /// Tries again to save the modules that are only in memory. Call this after a successful write.
     pub fn retry_unsaved(&self) {
         let unsaved = lock_mutex(&self.unsaved).clone();

@@ -61,6 +61,12 @@ enum Work {
     Scrub,
 }
 
+impl Chore {
+    pub fn is_scrub(&self) -> bool {
+        matches!(self.work, Work::Scrub)
+    }
+}
+
 impl Warming {
     pub fn new(config: &Config) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -115,12 +121,10 @@ impl Warming {
             kept => (kept.level != Some(level)).then_some((at, Work::Keep(level))),
         });
         let scrub = || {
-            let (last, _) = Some(state.scrubbed).filter(|it| now >= it.1 + SCRUB_PAUSE)?;
-            let next = shares
-                .iter()
-                .map(|it| it.0)
-                .filter(|&at| claims[at].kept.cost.is_some())
-                .min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
+            let pause = SCRUB_EVERY.checked_div(loaded.len() as u32)?.max(SCRUB_PAUSE);
+            let (last, _) = Some(state.scrubbed).filter(|it| now >= it.1 + pause)?;
+            let next =
+                shares.iter().map(|it| it.0).min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
             Some((next?, Work::Scrub))
         };
         let (at, work) = change.or_else(scrub)?;
@@ -155,7 +159,9 @@ impl Work {
             Self::Keep(level) => Urgency::Check.run(|| sandbox.keep(level)),
             Self::Measure(_) if sandbox.recall_cost() => Ok(()),
             Self::Measure(level) => start(Keep::Program).inspect_err(|_| _ = sandbox.keep(level)),
-            Self::Scrub => Urgency::Background.run(|| sandbox.scrub(SCRUB_EVERY)),
+            // It has never run here, and may not be unpacked.
+            Self::Scrub if sandbox.kept().cost.is_none() => Ok(()),
+            Self::Scrub => Urgency::Background.run(|| sandbox.scrub(SCRUB_EVERY / 2)),
         }
     }
 }

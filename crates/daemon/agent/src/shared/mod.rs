@@ -42,7 +42,7 @@ use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
-use crate::niceness::alert_engine;
+use crate::niceness::{Urgency, alert_engine};
 use crate::servers::Servers;
 use crate::workers::Workers;
 
@@ -176,12 +176,22 @@ impl Agent {
             let mut chore = Some(first);
             while let Some(now) = chore {
                 let module = now.module;
+                // A disk that fails every read is no reason to give up a program that works.
+                let is_damaged = || agent.programs.is_whole(module).is_ok_and(|is_whole| !is_whole);
+                if now.is_scrub() && Urgency::Background.run(is_damaged) {
+                    agent.fetch_again(module);
+                }
                 if agent.warming.run(now).is_err() {
                     lock_mutex(&agent.failed_replays).insert(module);
                 }
                 chore = next(&agent);
             }
         });
+    }
+
+    pub fn fetch_again(&self, module: Digest) {
+        tracing::warn!(%module, "a module's file is damaged; fetching it again");
+        self.post(EngineEvent::Input(Input::Damaged(module)));
     }
 
     /// The active build of `service`, if this host has it.

@@ -75,6 +75,7 @@ impl Host {
                 self.membership.keys_mut().set_saved(epoch, saved)
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
+            Input::Damaged(digest) => self.storage.modules.on_damaged(cx, digest, &mut out.actions),
             Input::Head(digest) => self.storage.modules.on_head(digest),
             Input::Used(service) => self.storage.modules.on_used(cx, &service),
             Input::Module { digest, loaded } => {

@@ -104,6 +104,8 @@ pub enum Input {
         digest: Digest,
         loaded: bool,
     },
+    /// The file of a loaded module has been found to be damaged.
+    Damaged(Digest),
     /// Answers [`Action::LoadHead`], if the chunks had all of the head.
     Head(Digest),
     /// A server or a caller on this host uses this service, so the host must hold its builds from now on.

@@ -179,3 +179,14 @@ fn a_retired_module_is_kept_only_if_it_has_a_signature() {
     make_current(&mut host, &mut now);
     assert_eq!(host.modules_to_keep(), Some([Digest::default(), signed.digest].into()));
 }
+
+#[test]
+fn a_module_whose_file_is_damaged_is_unloaded_and_fetched_again() {
+    let (mut host, digest) =
+        (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Digest::default());
+    let actions = step(&mut host, Time::ZERO, Input::Damaged(digest));
+    assert!(matches!(actions[..], [Action::UnloadModule(_), Action::LoadModule { .. }, ..]));
+    step(&mut host, Time::ZERO, Input::Module { digest, loaded: false });
+    let asks = |it: &Action| matches!(it, Action::Send { message: Message::WantModule { .. }, .. });
+    assert!(step(&mut host, Time::ZERO, Input::Tick).iter().any(asks));
+}

@@ -5,6 +5,7 @@
 //! keys. The hash at the end of each file only detects damage.
 
 mod resident;
+mod source;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
@@ -51,7 +52,9 @@ impl TrustedCopy {
         let hash = || Ok(blake3::Hasher::new().update_reader(File::open(original)?)?.finalize());
         let began = SystemTime::now();
         let (digest, file) = find_checked(original, folder, extension, began).unzip();
-        let digest = digest.map_or_else(hash, Ok).map_err(Error::file(original))?;
+        let version = source::version(original);
+        let known = digest.or_else(|| source::known_digest(original, folder, version.as_deref()?));
+        let digest = known.map_or_else(hash, Ok).map_err(Error::file(original))?;
         let path = folder.join(format!("{digest}.{extension}"));
         let make = || {
             let bytes = fs::read(original).map_err(Error::file(original))?;
@@ -59,6 +62,10 @@ impl TrustedCopy {
         };
         let file = file.map_or_else(|| open(&path, (original, began), make), Ok)?;
         let map = map(&file).map_err(Error::file(&path))?;
+        if known.is_none() && source::named_digest(original) == Some(digest) {
+            // Without the note, the next start hashes the file again.
+            _ = version.map(|it| fs::write(source::note(&path), it));
+        }
         Ok(TrustedCopy { map, _file: file, path, digest })
     }
 
@@ -88,12 +95,17 @@ fn find_checked(
     extension: &str,
     now: SystemTime,
 ) -> Option<(blake3::Hash, File)> {
-    let paths = fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == extension)).find_map(|path| {
-        let digest = path.file_stem()?.to_str()?.parse().ok()?;
-        let (copy, stamp) = resident::offered(&path)?;
-        (resident::stamp(&copy, [original, &path], now)? == stamp).then_some((digest, copy))
-    })
+    let paths = match source::named_digest(original) {
+        Some(digest) => vec![folder.join(format!("{digest}.{extension}"))],
+        None => fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()).collect(),
+    };
+    paths.into_iter().filter(|path| path.extension().is_some_and(|it| it == extension)).find_map(
+        |path| {
+            let digest = path.file_stem()?.to_str()?.parse().ok()?;
+            let (copy, stamp) = resident::offered(&path)?;
+            (resident::stamp(&copy, [original, &path], now)? == stamp).then_some((digest, copy))
+        },
+    )
 }
 
 /// Opens a copy in memory of a file of the cache, and calls `make` for its contents if the file is
@@ -151,9 +163,9 @@ fn checked_hash(mut file: &File) -> Option<blake3::Hash> {
     (actual == hash).then_some(actual)
 }
 
-/// A file of the cache, and the note that offers its copy.
-pub fn with_note(path: PathBuf) -> [PathBuf; 2] {
-    [resident::note(&path), path]
+/// A file of the cache, and the notes about it.
+pub fn with_note(path: PathBuf) -> [PathBuf; 3] {
+    [resident::note(&path), source::note(&path), path]
 }
 
 /// Locks a file of the cache, which waits for any other host that is making or copying the same file.
@@ -231,6 +243,28 @@ mod tests {
             *copy = descriptor.into();
         };
         assert!(!is_found(later, &reuse_descriptor));
+    }
+
+    #[test]
+    fn a_file_that_is_named_by_its_digest_is_hashed_again_only_once_it_has_changed() {
+        let (folder, contents) = (tempfile::tempdir().unwrap(), vec![7; 1 << 20]);
+        let digest = blake3::hash(&contents);
+        let (original, cache) =
+            (folder.path().join(format!("{digest}.module")), folder.path().join("cache"));
+        let bytes_read = || {
+            let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+            counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+        };
+        let load = || {
+            let before = bytes_read();
+            let copy = TrustedCopy::of_part(&original, &cache, "head", |it| Ok(it[..9].into()));
+            (copy.unwrap().digest() == digest, bytes_read() - before >= 1 << 20)
+        };
+        fs::write(&original, &contents).unwrap();
+        assert_eq!([load(), load()], [(true, true), (true, false)]);
+        fs::write(folder.path().join("other"), vec![8; 1 << 20]).unwrap();
+        fs::rename(folder.path().join("other"), &original).unwrap();
+        assert_eq!([load(), load()], [(false, true), (false, true)]);
     }
 
     #[test]

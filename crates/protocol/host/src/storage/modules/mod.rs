@@ -294,6 +294,13 @@ impl Modules {
         }
     }
 
+    pub fn on_damaged(&mut self, cx: Context, digest: Digest, out: &mut Vec<Action>) {
+        if !self.loading.contains_key(&digest) && self.loaded.remove(&digest).is_some() {
+            out.push(Action::UnloadModule(digest));
+            live(cx).filter(|it| it.digest == digest).for_each(|it| self.look_for(it, None, out));
+        }
+    }
+
     pub fn on_head(&mut self, digest: Digest) {
         self.wanted.entry(digest).and_modify(|it| it.has_head = true);
         self.running = None;
