@@ -159,13 +159,15 @@ pub const MODULE_EXTENT_EVERY: u32 = 32;
 pub const MODULE_EXTENT_LASTS: Time = Time::from_secs(1);
 /// A host fetches this many modules at once, each with up to 1 MB in flight. They are in memory until they are whole.
 pub const MODULE_DOWNLOADS_MAX: usize = 4;
+/// A larger module than this counts as several.
+pub const MODULE_BYTES_PER_DOWNLOAD: u32 = 64 << 20;
 /// It fetches this many heads at once, since those are short, and servers wait for them.
 pub const MODULE_HEAD_DOWNLOADS_MAX: usize = 16;
 /// A download that has had no chunk for this long does not count among those.
 pub const MODULE_STALLED_AFTER: Time = Time::from_secs(2);
 /// How many of a service's witnesses a host asks for its modules, unless every host is one.
 pub const MODULE_WITNESSES_ASKED: usize = 8;
-/// How long a member tries to fetch a module that is only proposed, and may never be enrolled.
+/// How long a member tries to fetch a module that is only proposed, and may never be enrolled, after its last chunk.
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because
 /// another copy would have the same bytes. The pause starts short and doubles, since memory may only have been scarce.

@@ -86,7 +86,7 @@ pub(crate) const TOKEN_USES_MAX: u64 = 1 << 20;
 pub(crate) const NAME_BYTES_MAX: usize = 128;
 
 /// The size of the largest module that can be enrolled. Its holders fetch it into memory.
-pub const MODULE_BYTES_MAX: u32 = 64 << 20;
+pub const MODULE_BYTES_MAX: u32 = 256 << 20;
 
 /// How many of a host's earlier records are kept. A host that was down while its record changed is
 /// still answered at the addresses in these records.

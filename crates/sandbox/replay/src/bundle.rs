@@ -19,7 +19,7 @@ use crate::{Error, Harness, SiteTable};
 /// The first bytes of a bundle.
 pub const BUNDLE_FORMAT: &[u8] = b"cordon build 1\n";
 /// The largest bundle. The log takes no larger program.
-pub const BUNDLE_BYTES_MAX: usize = 64 << 20;
+pub const BUNDLE_BYTES_MAX: usize = 256 << 20;
 /// The most that a bundle's files may hold once they are unpacked.
 pub(crate) const UNPACKED_BYTES_MAX: u64 = 1 << 30;
 pub(crate) const FILES_MAX: usize = 50_000;

@@ -14,6 +14,10 @@ impl Host {
         self.storage.modules.needs()
     }
 
+    pub fn is_fetching_modules(&self) -> bool {
+        self.storage.modules.wants_any()
+    }
+
     /// The modules that must stay on the disk, if it has them. Returns `None` while the host cannot tell.
     ///
     /// Evidence is of no use without its build. So a retired build stays on every host that may keep evidence for it.

@@ -324,7 +324,7 @@ impl Services {
             | Command::AddBuild { module, .. }
                 if module.bytes > MODULE_BYTES_MAX || !is_service_name(&module.name) =>
             {
-                refuse("the module is over 64 MiB, or its name is not one that a service can have")
+                refuse("the module is over 256 MiB, or its name is not one that a service can have")
             }
             Command::Reenrol { module, lifted }
                 if self.get(&module.name).is_some() || !lifted.fits() =>

@@ -40,7 +40,7 @@ pub fn build(dir: &Path) -> Result<Built, Error> {
     warnings.extend(config.warnings());
     let bundle = bundle.encode()?;
     if bundle.len() > BUNDLE_BYTES_MAX {
-        return Err(Error::service(dir, "its bundle would be over 64 MB"));
+        return Err(Error::service(dir, "its bundle would be over 256 MB"));
     }
     Ok(Built { name: config.name, bundle, warnings, inputs })
 }

@@ -242,7 +242,7 @@ fn concatenate(folder: &Path, entries: &mut BTreeMap<String, Packed>) -> Result<
         .take(3)
         .map(|(size, it)| format!("{} ({} MB)", it.display(), size / 1_000_000));
     let problem = format!(
-        "its bundle would be over 64 MB. The largest files are {}",
+        "its bundle would be over 256 MB. The largest files are {}",
         largest.collect::<Vec<_>>().join(", ")
     );
     Err(Error::service(folder, problem))

@@ -18,8 +18,8 @@ use rand::rngs::StdRng;
 
 use crate::interface::{Action, Message, Need, Query, transfer};
 use crate::limits::{
-    CHUNK_BYTES, MODULE_DOWNLOADS_MAX, MODULE_HEAD_DOWNLOADS_MAX, PROPOSED_MODULE_FOR,
-    UNLOADABLE_MODULE_FOR,
+    CHUNK_BYTES, MODULE_BYTES_PER_DOWNLOAD, MODULE_DOWNLOADS_MAX, MODULE_HEAD_DOWNLOADS_MAX,
+    PROPOSED_MODULE_FOR, UNLOADABLE_MODULE_FOR,
 };
 use needs::Needs;
 use relay::Relay;
@@ -115,6 +115,10 @@ impl Modules {
     /// Whether the host has every live module that it needs.
     pub fn has_all(&self, cx: Context) -> bool {
         live(cx).all(|module| self.has(module.digest) || self.needs.of(&module.name).is_none())
+    }
+
+    pub fn wants_any(&self) -> bool {
+        !self.wanted.is_empty()
     }
 
     /// The modules that are loaded or wanted, whether or not they are live.
@@ -381,7 +385,11 @@ impl Modules {
         out: &mut Vec<Action>,
     ) {
         self.wanted.retain(|_, wanted| {
-            wanted.proposed.is_none_or(|(_, since)| cx.now < since + PROPOSED_MODULE_FOR)
+            // A large module may take longer than that to arrive.
+            let progressed = wanted.relay.as_ref().and_then(|it| it.progressed).unwrap_or_default();
+            wanted
+                .proposed
+                .is_none_or(|(_, since)| cx.now < since.max(progressed) + PROPOSED_MODULE_FOR)
         });
         let running = self.choose_downloads(cx.now);
         for digest in &running {
@@ -405,7 +413,7 @@ impl Modules {
         // Peers serve a host at a fixed rate, which its own services need not share.
         let awaits_own = queue.iter().any(|it| matches!(it, (Turn::OwnHead | Turn::Own, _, false)));
         let mut taken = 0;
-        queue.retain(|&(turn, _, is_stalled)| {
+        queue.retain(|&(turn, digest, is_stalled)| {
             let places = match turn {
                 Turn::Proposed => usize::MAX,
                 Turn::OwnHead => MODULE_HEAD_DOWNLOADS_MAX,
@@ -414,7 +422,11 @@ impl Modules {
                 Turn::Witness | Turn::Other => MODULE_DOWNLOADS_MAX.saturating_sub(unsaved),
             };
             let runs = is_stalled || taken < places;
-            taken += usize::from(runs && !is_stalled);
+            let size = match turn {
+                Turn::OwnHead => 1,
+                _ => self.wanted[&digest].module.bytes.div_ceil(MODULE_BYTES_PER_DOWNLOAD).max(1),
+            };
+            taken += size as usize * usize::from(runs && !is_stalled);
             runs
         });
         queue.into_iter().map(|it| it.1).collect()

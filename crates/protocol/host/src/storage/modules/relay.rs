@@ -31,7 +31,7 @@ pub(super) struct Relay {
     /// What this host last told them.
     told: u32,
     /// When the last new chunk arrived.
-    progressed: Option<Time>,
+    pub progressed: Option<Time>,
     /// When the download first had its turn.
     began: Option<Time>,
     witnesses: Witnesses,
