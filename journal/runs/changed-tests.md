@@ -990,6 +990,8 @@ No second reader has checked these.
 | Change | Verdict |
 |---|---|
 | `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | Awaits a second reader |
+| `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | Awaits a second reader |
+| `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | Awaits a second reader |
 ## Changes to containment's tests after 0.3.0
 
 | Change | Verdict |

@@ -1,6 +1,6 @@
 """One input that the agent keeps refusing stops `cordon watch` from submitting an exploit.
 
-Trigger: the host lacks the module of another service, so it answers 429 to an input that is covered. A new crash comes after that one.
+Trigger: the host lacks the module of a new build, so it answers 429 to an input that is covered. A new crash comes after that one.
 Control: the same host accepts another new exploit that is posted to it, and the fleet blocks that.
 Before the fix: the covered input is sent again and again, and the crash behind it is never submitted.
 """
@@ -13,13 +13,13 @@ from rig.verdict import eventually, expect, fixed_bug
 
 @fixed_bug("proxy-17")
 def case():
-    fleet, second = LabFleet(services=[toy(bugs=8)]), toy(name="other", bugs=8)
+    fleet, second = LabFleet(services=[toy(bugs=8)]), toy(1, bugs=8)
     (member, *_), (host, *_) = fleet.split()
     fleet.confirm(bug(1))
     _compiling = host.hold_up_module(second)
-    spawn("enrol", second, "--config", fleet.config)  # It waits for every host to have the module.
-    wait_for(lambda: host.status().get("not_ready_because") == "no_module")
-    wait_for(lambda: host.detect(bug(2))[0] == 202)
+    spawn("upgrade", second, "--config", fleet.config)  # It waits for every host to have the module.
+    wait_for(lambda: any(it["kind"] == "add_build" for it in host.log()))
+    wait_for(lambda: host.detect(bug(2))[0] == 202 or member.blocks(bug(2)))
     wait_for(lambda: member.blocks(bug(2)))
 
     crashes = WORK / "crashes"

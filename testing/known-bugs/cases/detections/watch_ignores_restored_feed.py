@@ -1,6 +1,6 @@
 """After an error of its feed, `cordon watch` neither exits nor reads again while the agent refuses an input that it holds.
 
-Trigger: a host that lacks another service's module refuses a harmless input. The fuzzer's folder is deleted and made again.
+Trigger: a host that lacks a new build's module refuses a harmless input. The fuzzer's folder is deleted and made again.
 Control: the host takes a new exploit that is sent to it directly, and the watcher has not exited.
 Before the fix: a crash in the new folder is never submitted.
 """
@@ -15,11 +15,11 @@ from rig.verdict import eventually, expect, fixed_bug
 
 @fixed_bug("proxy-22")
 def case():
-    fleet, other = LabFleet(services=[toy(bugs=8)]), toy(name="other", bugs=8)
+    fleet, other = LabFleet(services=[toy(bugs=8)]), toy(1, bugs=8)
     (member, *_), (host, *_) = fleet.split()
     with host.hold_up_module(other):
-        spawn("enrol", other, "--config", fleet.config)  # It waits for every host to have the module.
-        wait_for(lambda: host.status().get("not_ready_because") == "no_module")
+        spawn("upgrade", other, "--config", fleet.config)  # It waits for every host to have the module.
+        wait_for(lambda: any(it["kind"] == "add_build" for it in host.log()))
         crashes = WORK / "crashes"
         crashes.mkdir()
         (crashes / "crash-1").write_bytes(bug(1, slot=3))
