@@ -32,3 +32,8 @@ The comparison is separate from the filling, and reads only the two final states
 It removes `lost_end.rs`, `receipts.rs` and `namesakes.rs`, and the notes for lost updates. The operator's crate is 630 lines shorter, with 1,216 removed and 585 added, where the review had guessed 1,100. That guess included all of `lost_changes.rs` and `notes.rs`, and no code for the conflicts.
 A restore after a lost end of the log now takes the operator's commands, where it was automatic. A fleet that keeps a decision of its own gets exit status 1 from that export for good.
 Logs keep 0.3.0's receipts, which no host acts on. [The samples](../../testing/samples/README.md) have them.
+
+## What failed
+
+The first version listed a bug twice if it had unlinked entries on two builds, and the second command was refused. It also named the observers of a bug that this fleet had allowed and signed again. The cases found both.
+One run of that version's `restores_against_a_model.py` blocked twin entries that it should have observed as new, after a restore, a second enrolment and an `allow`. **The cause was not found.** Seven runs of the final version passed, six of them with that seed. The model now prints the log when it disagrees.
