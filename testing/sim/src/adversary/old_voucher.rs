@@ -95,11 +95,16 @@ fn an_old_voucher_does_not_make_confirmation_wait_for_the_log() -> Verdict {
 /// One member gets another every 50 ms, so it always has one that the others' batch lacks.
 #[test]
 fn a_trickle_of_old_vouchers_does_not_put_off_a_handover() -> Verdict {
-    for seed in 0..4 {
+    let mut judged = 0;
+    for seed in 0..12 {
         let (mut world, vouchers) = with_secret_vouchers::<30>(seed)?;
         let member = world.members().into_iter().find(|&it| world.is_honest(it)).unwrap();
         world.set_tactics(Tactics { silence: 1.0, ..Tactics::default() });
-        draw(&mut world)?;
+        // A silent traitor that is drawn again must first be replaced, which takes seconds whatever the vouchers do.
+        if !draw(&mut world)?.into_iter().all(|it| world.is_honest(it)) {
+            continue;
+        }
+        judged += 1;
         let has_handed_over = |world: &World| world.chain().committee().epoch() == Epoch(2);
         for voucher in vouchers {
             if !has_handed_over(&world) {
@@ -109,5 +114,6 @@ fn a_trickle_of_old_vouchers_does_not_put_off_a_handover() -> Verdict {
         }
         assert!(has_handed_over(&world), "seed {seed}");
     }
+    assert!(judged >= 4, "the set-up");
     Ok(())
 }

@@ -11,12 +11,7 @@ use rand::RngExt;
 impl World {
     pub(super) fn save(&mut self, at: usize, record: &Record) {
         self.machines[at].process().store.append(record);
-        match record {
-            // These draw no random number, so that each seed which a test names keeps its run.
-            Record::Unsettled { .. } => {}
-            Record::Settled(_) => self.flush_by(at, self.now + ms(LAZY_WRITE_MS.end)),
-            _ => self.flush_lazily(at),
-        }
+        self.flush_lazily(at);
     }
 
     pub(super) fn flush_lazily(&mut self, at: usize) {
