@@ -1026,3 +1026,13 @@ All of these await a second reader.
 | `later_export_keeps_an_old_address.py` | It always accepted a named change. It now makes that change before it imports the earlier export |
 | `run_becomes_only_a_program_that_it_can_protect` | It gives `--protected-only`, and also checks the process id and exit status of a stock program |
 | `a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet` | It still compares the whole log after an import, which no longer ends with a receipt |
+
+## Changes with hashed pulses and the calm flood
+
+| Change | Verdict |
+|---|---|
+| The simulator's `daemon/flush.rs` again draws a time for the flush of every record, as it did before b1194e51 | Restored. Awaiting a second reader |
+| `is_paced` in the simulator's `deadlines.rs` allows seven more certificates, and the unit test of `pacing.rs` expects twelve gaps of 120 ms | Outdated by the shorter gaps in a burst. The rate in a stream is bounded as before. Awaiting a second reader |
+| `a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse` expects a hashed pulse, which a member follows with the sealed one | Awaiting a second reader |
+| The lab's bad relays and traitors swallow and garble hashed pulses too. The simulator's adversary spends preimages, in random runs and in `EVERY_TACTIC`. The audit's `Link.ask` passes over the new kinds, as it does over pulses | They only add. Awaiting a second reader |
+| `a_trickle_of_old_vouchers_does_not_put_off_a_handover` failed on its seed 2 once the random stream had moved. In 10 of 60 seeds the draw nominates the silent traitor, and the handover waits 2.7 s for its replacement. The other 50 took 200 ms at most | The test now tries 12 seeds, and judges those whose nominees are correct, with the same limit. Awaiting a second reader |

@@ -12,6 +12,8 @@ from codec import Reader, number
 
 OPERATOR = 2**32 - 1
 VERSION, WHOLE_MAX, SHARD_MAX = 3, 1166, 1155
+# How the frames begin that hold a pulse, a poll for one, a graft, a hashed pulse or a request for its ends.
+PULSES = tuple(bytes([0, 0, kind]) for kind in (7, 8, 10, 12, 13))
 sodium = ctypes.CDLL("libsodium.so.23")
 sodium.sodium_init()
 
@@ -88,7 +90,7 @@ class Link:
                     while True:
                         datagram = await asyncio.wait_for(loop.sock_recv(udp, 2048), end - loop.time())
                         # Other hosts' datagrams, pulses and polls for them never stop, and are no part of an answer.
-                        if not (frame := self.decrypt(datagram)) or frame.startswith((b"\0\0\7", b"\0\0\10", b"\0\0\12")):
+                        if not (frame := self.decrypt(datagram)) or frame.startswith(PULSES):
                             continue
                         answer, end = self.open(datagram) or b"", loop.time() + 1
                         if answer[:1] == b"\x0c":

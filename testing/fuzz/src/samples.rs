@@ -283,7 +283,17 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
         clock: Some(1000),
         pulse: Some(pulse.clone()),
     };
+    let (hashed, seal) = (beat.with([0; 16]), beat.seal);
+    let ends = gossip::ChainEnds { first_slot: 1, height, number: 0, ends: <_>::default(), seal };
+    let proofs = [gossip::Proof::Seal(seal), gossip::Proof::Preimage(hashed.seal)];
+    let beats = Vec::from_iter((0..).zip(proofs.map(|it| beat.with(it))));
     let gossip = [
+        gossip::Message::HashedBeat(Epoch(0), hashed, ends.clone().into()),
+        gossip::Message::HashedPulse(
+            gossip::Pulse { epoch: Epoch(0), is_full: false, beats },
+            vec![(1, ends)],
+        ),
+        gossip::Message::WantChainEnds,
         gossip::Message::Beat(Epoch(0), beat),
         gossip::Message::Pulse(pulse),
         gossip::Message::Graft { rank: 0 },

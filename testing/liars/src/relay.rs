@@ -3,7 +3,7 @@
 
 use cordon_control_block::BadRelay;
 use cordon_host::gossip::Message::{
-    Answer, Blocks, Certificate, Have, Poll, Pull, Pulse, WantPulse,
+    Answer, Blocks, Certificate, HashedPulse, Have, Poll, Pull, Pulse, WantPulse,
 };
 use cordon_host::{Action, Input, Message};
 use cordon_ledger::{Height, Sequence, Time};
@@ -80,10 +80,16 @@ impl Behaviour for Relay {
                 pulse.beats.iter_mut().for_each(|(_, beat)| beat.clock += 1);
                 cx.count_lie();
             }
+            Message::Gossip(HashedPulse(pulse, _)) if garbles => {
+                // This is the next slot, for which no member has revealed a preimage yet.
+                pulse.beats.iter_mut().for_each(|(_, beat)| beat.clock += 500);
+                cx.count_lie();
+            }
             Message::Gossip(Answer(answer)) => {
                 ((answer.height, answer.sequence), answer.pulse) = (self.claim(cx), None)
             }
-            Message::Gossip(Blocks { .. } | Certificate(_) | Pulse(_)) | Message::Module { .. } => {
+            Message::Gossip(Blocks { .. } | Certificate(_) | Pulse(_) | HashedPulse(..))
+            | Message::Module { .. } => {
                 return cx.count_lie();
             }
             Message::Gossip(

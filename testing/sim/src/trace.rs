@@ -100,6 +100,12 @@ pub(crate) fn message(message: &Message) -> String {
         }
         Message::Gossip(gossip::Message::Pulse(pulse)) => format!("Pulse {}", pulse.clock()),
         Message::Gossip(gossip::Message::Beat(_, beat)) => format!("Beat {}", beat.clock),
+        Message::Gossip(gossip::Message::HashedPulse(pulse, ends)) => {
+            format!("HashedPulse {}, {} ends", pulse.clock(), ends.len())
+        }
+        Message::Gossip(gossip::Message::HashedBeat(_, beat, _)) => {
+            format!("HashedBeat {}", beat.clock)
+        }
         Message::Gossip(gossip::Message::Answer(it)) => {
             let pulse = it.pulse.as_ref().map(gossip::Pulse::clock);
             format!("Answer #{}, clock {:?}, pulse {pulse:?}", it.height, it.clock)

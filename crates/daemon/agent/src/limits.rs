@@ -19,7 +19,7 @@ pub const STALE_DATAGRAMS_PER_TURN: usize = 1 << 15;
 pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 
 /// Its timers wait until it has read its socket, since what is there may end their work. They wait for this many
-/// turns at most, which a flood stretches to about 20 ms.
+/// turns at most, which a flood stretches to about 20 ms. A new certificate waits only for the end of its turn.
 pub const TURNS_BEFORE_TICK_MAX: usize = 32;
 
 /// The protocol is told when the wall clock jumps by more than this. Smaller differences are drift

@@ -3,7 +3,7 @@
 use cordon_ledger::{Block, Certificate, Context, Epoch, Height, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::pulse::{Beat, Pulse};
+use crate::pulse::{Beat, ChainEnds, Preimage, Proof, Pulse};
 
 /// A gossip message. The order of the variants is part of the wire format (`crates/protocol/README.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,12 @@ pub enum Message {
     Graft {
         rank: u64,
     },
+    /// As `Beat`, with a preimage that hashes to one of these ends.
+    HashedBeat(Epoch, Beat<Preimage>, Box<ChainEnds>),
+    /// A pulse in which some beats have preimages, with those of the seats' ends that the receiver may lack.
+    HashedPulse(Pulse<Proof>, Vec<(u8, ChainEnds)>),
+    /// Asks for the receiver's newest pulse again, with all of its ends.
+    WantChainEnds,
 }
 
 /// The answer to [`Message::WantPulse`].
@@ -64,10 +70,16 @@ impl Message {
         Self::Poll(cx.chain.height(), cx.sequence())
     }
 
+    /// `pulse`, in the form that every version reads if it has no preimage.
+    pub(crate) fn pulse(pulse: Pulse<Proof>, ends: Vec<(u8, ChainEnds)>) -> Self {
+        pulse.sealed().map_or(Self::HashedPulse(pulse, ends), Self::Pulse)
+    }
+
     /// Whether this is a certificate, a pulse or a single block, of which a host gets copies from many
     /// peers.
     pub fn is_push(&self) -> bool {
-        matches!(self, Self::Certificate(_) | Self::Pulse(_)) || self.pushed().is_some()
+        matches!(self, Self::Certificate(_) | Self::Pulse(_) | Self::HashedPulse(..))
+            || self.pushed().is_some()
     }
 
     /// The height of the block, if this message is the push of a single block and not a page of a

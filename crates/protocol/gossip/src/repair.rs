@@ -89,6 +89,11 @@ impl Repair {
         self.peers.contains(&peer) || self.helper == Some(peer)
     }
 
+    /// Whether `peer` has yet to answer a poll.
+    pub fn awaits(&self, peer: HostId) -> bool {
+        self.unanswered.iter().any(|poll| poll.peer == peer)
+    }
+
     /// The poll, if this is the first answer to it.
     pub fn on_answer(&mut self, from: HostId, answer: &Answer) -> Option<Poll> {
         let nonce = answer.nonce;

@@ -199,7 +199,8 @@ impl Behaviour for Traitor {
             Message::Gossip(
                 gossip::Message::Blocks { .. }
                 | gossip::Message::Certificate(_)
-                | gossip::Message::Pulse(_),
+                | gossip::Message::Pulse(_)
+                | gossip::Message::HashedPulse(..),
             ) if self.traitor_kind != TraitorKind::Slow => {
                 cx.count_lie();
             }

@@ -43,6 +43,7 @@ const EVERY_TACTIC: Tactics = Tactics {
     splits_rounds: false,
     hides_splits: false,
     false_unordered: 0,
+    spends_preimages: 0.3,
 };
 
 /// A fleet whose hosts are all ready. Set `TRACE` to see what happens in it.

@@ -4,13 +4,14 @@ mod pulses;
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Block, Certificate, Context, Epoch, Height, HostId, Sequence, Time};
+use cordon_ledger::{Block, Certificate, Context, Digest, Epoch, Height, HostId, Sequence, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::certificates::Certificates;
 use crate::config::{
-    FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME, PUSH_BLOCKS_MAX,
+    FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NARROW_FLOOD, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME,
+    PUSH_BLOCKS_MAX,
 };
 use crate::flood::Flood;
 use crate::graft::Grafts;
@@ -19,7 +20,7 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
 use crate::pull::{HeightClaim, PeerKind, Puller, is_long};
-use crate::pulse::Pulses;
+use crate::pulse::{OwnChains, Pulses};
 use crate::repair::Repair;
 
 /// One host's part in gossip. It routes each event to the flood, the pulse, the repair and the
@@ -33,6 +34,7 @@ pub struct Gossip {
     held: HeldBlocks,
     certificates: Certificates,
     pulses: Pulses,
+    own_chains: OwnChains,
     repair: Repair,
     /// The polled peers whose answers have brought a pulse, since the host last accepted one.
     answered: BTreeSet<HostId>,
@@ -55,6 +57,7 @@ impl Gossip {
             certificates: Certificates::default(),
             pulses: Pulses::default(),
             repair: Repair::new(cx, &mut rng),
+            own_chains: OwnChains::new(Digest(rng.random())),
             answered: BTreeSet::new(),
             polled_near: None,
             puller: Puller::default(),
@@ -76,6 +79,9 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) -> Vec<Block> {
         let height = cx.chain.height();
+        if matches!(message, Message::Certificate(_)) || message.pushed().is_some() {
+            self.note_wide_flood(cx, from, &message);
+        }
         match message {
             Message::Pull { first } => {
                 self.grafts.grant(cx.now, &self.overlay, from);
@@ -93,14 +99,15 @@ impl Gossip {
                 self.pulses.beats.on_beat(cx, from, beat, &mut self.pulses.clock);
                 self.pulses.is_check_due = true;
             }
-            Message::Pulse(pulse) if self.is_source(cx, from) => {
-                self.on_pulse(cx, from, pulse, out)
+            Message::HashedBeat(epoch, beat, ends) if epoch == cx.chain.committee().epoch() => {
+                self.pulses.beats.on_hashed_beat(cx, from, beat, ends)
             }
-            // The sender goes by a later overlay. A retired committee's pulses must not hide that.
-            Message::Pulse(pulse) if pulse.epoch > cx.chain.committee().epoch() => {
-                self.on_heard(cx, from, pulse.highest(), out)
+            Message::Beat(..) | Message::HashedBeat(..) => {}
+            Message::Pulse(pulse) => {
+                self.on_pushed_pulse(cx, from, (pulse.into(), Vec::new()), out)
             }
-            Message::Beat(..) | Message::Pulse(_) => {}
+            Message::HashedPulse(pulse, ends) => self.on_hashed_pulse(cx, from, (pulse, ends), out),
+            Message::WantChainEnds => self.give_ends(cx, from, out),
             Message::WantPulse { nonce, height, sequence, rank } => {
                 // A host takes a member's certificate unasked, which saves it a round trip.
                 let mine = cx.sequence();
@@ -111,7 +118,7 @@ impl Gossip {
                 {
                     out.push(Output::ServeCertificate(from));
                 }
-                out.push(Output::Send(vec![from], self.answer(cx, from, nonce, rank)));
+                self.answer(cx, from, (nonce, rank), out);
                 self.on_heard(cx, from, (height, sequence), out);
             }
             Message::Answer(answer) => self.on_poll_answered(cx, from, answer, out),
@@ -162,6 +169,21 @@ impl Gossip {
         Vec::new()
     }
 
+    /// A push from one of the nearest neighbours is part of a wide flood, so the tree has failed there. It may have
+    /// failed all around, and the host floods more of its own neighbours. That does not make them do the same.
+    fn note_wide_flood(&mut self, cx: Context, from: HostId, push: &Message) {
+        if self.overlay.near().contains(&from)
+            && !self.overlay.farthest_near(NARROW_FLOOD).contains(&from)
+            && self.overlay.parent != Some(from)
+            && !cx.chain.committee().has(from)
+        {
+            self.grafts.on_failure(cx.now);
+            if matches!(push, Message::Certificate(it) if it.sequence() == cx.sequence()) {
+                self.certificates.schedule_flood(cx, &self.overlay);
+            }
+        }
+    }
+
     /// Blocks that arrived early and now come next, with their sender. The caller treats them like
     /// the result of [`Gossip::on_message`].
     pub fn take_early(&mut self, cx: Context) -> Option<(HostId, Vec<Block>)> {
@@ -204,6 +226,11 @@ impl Gossip {
         message.pushed() == Some(cx.chain.height().next())
             && self.is_source(cx, from)
             && !self.puller.shuns(cx, from)
+    }
+
+    /// Whether a newer certificate waits for the next tick.
+    pub fn has_unchecked_certificate(&self) -> bool {
+        self.certificates.has_unchecked()
     }
 
     fn will_check(&self, cx: Context, from: HostId, certificate: &Certificate) -> bool {
@@ -440,24 +467,33 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.pulses.allowance.on_turn(cx.now);
+        let extra = self.pulses.allowance.extra;
         self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
+        self.certificates.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_certificate(cx, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, &self.grafts, out);
         }
-        self.flood.progress.widen(cx.now, &self.overlay, out);
+        self.flood.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_pulses(cx, out);
         self.grafts.on_tick(cx.now, &self.overlay, &self.pulses, out);
         self.repair.on_tick(cx, &mut self.pulses, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
 
+    fn next_widening_or_graft(&self) -> Option<Time> {
+        let extra = self.pulses.allowance.extra;
+        let widenings =
+            [self.certificates.progress.next_tick(extra), self.flood.progress.next_tick(extra)];
+        widenings.into_iter().flatten().chain(self.grafts.next_tick(&self.pulses)).min()
+    }
+
     pub fn next_tick(&self, now: Time) -> Time {
         let others = [
             self.certificates.next_tick(),
             self.flood.next_tick(),
-            self.flood.progress.next_tick(),
-            self.grafts.next_tick(&self.pulses),
+            self.next_widening_or_graft(),
             self.pulses.next_tick(now),
             self.puller.next_tick(),
         ];

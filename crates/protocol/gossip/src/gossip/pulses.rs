@@ -6,7 +6,10 @@ use super::Gossip;
 use crate::message::{Answer, Message};
 use crate::output::Output;
 use crate::pull::is_long;
-use crate::pulse::Pulse;
+use crate::pulse::{ChainEnds, Checked, Offer, Proof, Pulse};
+
+/// A pulse, and the ends of hash chains that came with it.
+type WithEnds = (Pulse<Proof>, Vec<(u8, ChainEnds)>);
 
 impl Gossip {
     /// Until when the host has recent word from a quorum, with nothing in it that the host lacks.
@@ -48,7 +51,10 @@ impl Gossip {
             self.pulses.on_caught_up(cx.now, attested_at);
             self.repair.on_caught_up(cx.now);
         }
-        self.pulses.beats.beat(cx, &self.pulses.clock, key, out);
+        self.pulses.allowance.on_turn(cx.now);
+        let waits = [self.next_widening_or_graft(), self.pulses.overdue_at()];
+        self.pulses.allowance.expect_turn(cx.now, waits.into_iter().flatten().min());
+        self.pulses.beats.beat(cx, &self.pulses.clock, &mut self.own_chains, key, out);
     }
 
     /// This host's reading of the fleet's clock. Only a member that has caught up tells it.
@@ -67,14 +73,34 @@ impl Gossip {
         }
     }
 
-    pub(super) fn answer(&mut self, cx: Context, from: HostId, nonce: u64, rank: u64) -> Message {
-        Message::Answer(Answer {
-            nonce,
-            height: cx.chain.height(),
-            sequence: cx.sequence(),
-            clock: self.clock(cx),
-            pulse: self.pulses.serve(from, rank),
-        })
+    /// A hashed pulse goes beside the answer. It has all of its ends, since a host that polls is late already.
+    pub(super) fn answer(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        (nonce, rank): (u64, u64),
+        out: &mut Vec<Output>,
+    ) {
+        let served = self.pulses.serve(from, rank);
+        let pulse = served.as_ref().and_then(Pulse::sealed);
+        if let Some(hashed) = served.filter(Pulse::is_hashed) {
+            self.send_with_ends(from, hashed, out);
+        }
+        let (height, sequence, clock) = (cx.chain.height(), cx.sequence(), self.clock(cx));
+        let answer = Answer { nonce, height, sequence, clock, pulse };
+        out.push(Output::Send(vec![from], Message::Answer(answer)));
+    }
+
+    pub(super) fn give_ends(&mut self, cx: Context, to: HostId, out: &mut Vec<Output>) {
+        if let Some(pulse) = self.pulses.serve_again(to) {
+            let hashed = self.pulses.beats.with_preimages(cx, pulse, &mut self.pulses.chains);
+            self.send_with_ends(to, hashed, out);
+        }
+    }
+
+    fn send_with_ends(&self, to: HostId, pulse: Pulse<Proof>, out: &mut Vec<Output>) {
+        let ends = self.pulses.chains.ends_for(&pulse);
+        out.push(Output::Send(vec![to], Message::pulse(pulse, ends)));
     }
 
     pub(super) fn on_poll_answered(
@@ -95,10 +121,50 @@ impl Gossip {
             self.poll_near(cx, out);
         }
         self.on_heard(cx, from, (answer.height, answer.sequence), out);
-        if let Some(pulse) = answer.pulse.filter(|pulse| pulse.rank() >= self.pulses.next_rank()) {
+        if let Some(pulse) = answer.pulse {
+            self.on_polled_pulse(cx, from, (pulse.into(), Vec::new()), out);
+        }
+    }
+
+    fn on_polled_pulse(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        sent: WithEnds,
+        out: &mut Vec<Output>,
+    ) {
+        if sent.0.rank() >= self.pulses.next_rank() {
             self.answered.retain(|&peer| self.pulses.has_waiting(peer));
             self.answered.insert(from);
-            self.on_pulse(cx, from, pulse, out);
+            self.on_pulse(cx, from, sent, out);
+        }
+    }
+
+    pub(super) fn on_pushed_pulse(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        sent: WithEnds,
+        out: &mut Vec<Output>,
+    ) {
+        if self.is_source(cx, from) {
+            self.on_pulse(cx, from, sent, out)
+        } else if sent.0.epoch > cx.chain.committee().epoch() {
+            // The sender goes by a later overlay. A retired committee's pulses must not hide that.
+            self.on_heard(cx, from, sent.0.highest(), out)
+        }
+    }
+
+    pub(super) fn on_hashed_pulse(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        sent: WithEnds,
+        out: &mut Vec<Output>,
+    ) {
+        match !self.is_source(cx, from) && (self.repair.awaits(from) || self.repair.has(from)) {
+            true => self.on_polled_pulse(cx, from, sent, out),
+            false => self.on_pushed_pulse(cx, from, sent, out),
         }
     }
 
@@ -106,16 +172,16 @@ impl Gossip {
         if self.grafts.grant(cx.now, &self.overlay, from)
             && let Some(pulse) = self.pulses.serve(from, rank)
         {
-            out.push(Output::Send(vec![from], Message::Pulse(pulse)));
+            out.push(Output::Send(vec![from], Message::pulse(pulse, Vec::new())));
         }
     }
 
     /// Takes a pulse from a peer that is expected to push to this host, or that was polled.
-    pub(super) fn on_pulse(
+    fn on_pulse(
         &mut self,
         cx: Context,
         from: HostId,
-        pulse: Pulse,
+        (pulse, ends): WithEnds,
         out: &mut Vec<Output>,
     ) {
         if self.puller.shuns(cx, from) {
@@ -132,15 +198,36 @@ impl Gossip {
             && self.pulses.has_caught_up()
             && pulse.epoch == cx.chain.committee().epoch()
             && pulse.is_well_formed(cx)
+            && ends.len() <= pulse.beats.len()
+            // A member must have the sealed form, for the hosts that poll it.
+            && !(pulse.is_hashed() && cx.chain.committee().has(cx.me))
         {
-            if self.pulses.clock.is_refuted_by(cx.now, pulse.clock()) {
-                if !pulse.verify(cx) {
-                    return out.push(Output::Forged(from));
+            let offer = Offer { arrived: cx.now, pulse, ends };
+            if self.pulses.clock.is_refuted_by(cx.now, offer.pulse.clock()) {
+                if self.check(cx, from, &offer, out) != Checked::Genuine {
+                    return;
                 }
-                self.pulses.clock.doubt(pulse.clock());
+                self.pulses.clock.doubt(offer.pulse.clock());
             }
-            self.pulses.keep(cx.now, from, pulse);
+            self.pulses.keep(from, offer);
         }
+    }
+
+    /// Checks a well-formed pulse of the sitting committee, and takes any failure up with its sender.
+    fn check(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        offer: &Offer,
+        out: &mut Vec<Output>,
+    ) -> Checked {
+        let checked = self.pulses.chains.check(cx, &offer.pulse.beats, &offer.ends);
+        match checked {
+            Checked::Genuine => {}
+            Checked::LacksEnds => out.push(Output::Send(vec![from], Message::WantChainEnds)),
+            Checked::Forged => out.push(Output::Forged(from)),
+        }
+        checked
     }
 
     /// Accepts the newest pulse that the host can make or has been sent. Each check of seals either
@@ -153,14 +240,13 @@ impl Gossip {
         if let Some((arrived, pulse)) =
             self.pulses.beats.gather(cx, first, firm_at, &self.pulses.clock)
         {
-            self.accept(cx, None, arrived, pulse, out);
+            self.accept(cx, None, arrived, pulse.into(), out);
         }
-        while let Some((from, arrived, pulse)) = self.pulses.best_waiting(cx) {
-            if pulse.verify(cx) {
-                self.accept(cx, Some(from), arrived, pulse, out);
-            } else {
-                self.pulses.forget(from);
-                out.push(Output::Forged(from));
+        while let Some((from, offer)) = self.pulses.best_waiting(cx) {
+            match self.check(cx, from, &offer, out) {
+                Checked::Genuine => self.accept(cx, Some(from), offer.arrived, offer.pulse, out),
+                Checked::LacksEnds => self.pulses.await_ends(from),
+                Checked::Forged => self.pulses.forget(from),
             }
         }
     }
@@ -170,7 +256,7 @@ impl Gossip {
         cx: Context,
         from: Option<HostId>,
         arrived: Time,
-        pulse: Pulse,
+        pulse: Pulse<Proof>,
         out: &mut Vec<Output>,
     ) {
         self.pulses.accept(cx.now, arrived, pulse.clone());
@@ -192,6 +278,13 @@ impl Gossip {
             }
         }
         self.held.release(out);
-        out.push(Output::Send(to, Message::Pulse(pulse)));
+        let sealed = pulse.sealed();
+        let hashed = self.pulses.beats.with_preimages(cx, pulse, &mut self.pulses.chains);
+        if hashed.is_hashed() {
+            let ends = self.pulses.chains.pass_on(&hashed);
+            out.push(Output::Send(to.clone(), Message::HashedPulse(hashed, ends)));
+        }
+        // A member sends this too, because a datacenter that runs 0.3.0 reads no other form.
+        out.extend(sealed.map(|pulse| Output::Send(to, Message::Pulse(pulse))));
     }
 }

@@ -1,7 +1,7 @@
 //! A pulse, and the members' beats of which it is made.
 
 use cordon_ledger::{
-    Context, Epoch, Height, Seal, SealClaim, Seat, SecretKey, Sequence, Statement, Time,
+    Context, Epoch, Height, Seal, SealClaim, SecretKey, Sequence, Statement, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -9,9 +9,20 @@ use crate::config::{FIRM_SLOTS, SLOT_MS};
 
 pub(super) const IN_DOUBT: u8 = 254;
 
+/// A value of one of a member's hash chains. It is of use for half a minute, so 128 bits are ample.
+pub type Preimage = [u8; 16];
+
+/// What shows that a beat is its member's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    Seal(Seal),
+    /// It must hash to one of the member's [`crate::ChainEnds`].
+    Preimage(Preimage),
+}
+
 /// A member's sealed statement of how far it had come at some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Beat<P = Seal> {
     /// The member's reading of the fleet's clock, in milliseconds.
     pub clock: u64,
     pub height: Height,
@@ -21,7 +32,8 @@ pub struct Beat {
     /// The value 254 says that the member is *in doubt*: it has sealed a list that may have become a certificate
     /// elsewhere. Such a beat shows that the member runs, and counts towards no quorum.
     pub lag: u8,
-    pub seal: Seal,
+    /// The seal, or what stands for it.
+    pub seal: P,
 }
 
 impl Beat {
@@ -31,6 +43,13 @@ impl Beat {
         let unsealed = Self { clock, height, number, lag, seal: Seal::default() };
         let statement = unsealed.statement(cx.chain.committee().epoch());
         Self { seal: key.seal(cx.chain.fleet().id(), &statement), ..unsealed }
+    }
+}
+
+impl<P> Beat<P> {
+    pub fn with<Q>(&self, seal: Q) -> Beat<Q> {
+        let Self { clock, height, number, lag, .. } = *self;
+        Beat { clock, height, number, lag, seal }
     }
 
     pub fn statement(&self, epoch: Epoch) -> Statement<'static> {
@@ -54,26 +73,54 @@ impl Beat {
     pub(crate) fn is_reached(&self, cx: Context) -> bool {
         self.height <= cx.chain.height() && self.number <= cx.sequence().number
     }
+}
 
-    pub(crate) fn claim(&self, cx: Context, seat: Seat) -> SealClaim {
-        let committee = cx.chain.committee();
-        let digest = self.statement(committee.epoch()).digest(cx.chain.fleet().id());
-        SealClaim { key: committee.key_of(seat), digest, seal: self.seal }
-    }
+/// The claim that the sitting member in this seat made `seal`, if there is such a seat.
+pub(super) fn claim(cx: Context, seat: u8, statement: &Statement, seal: Seal) -> Option<SealClaim> {
+    let key = cx.chain.committee().members().get(usize::from(seat))?.key;
+    Some(SealClaim { key, digest: statement.digest(cx.chain.fleet().id()), seal })
 }
 
 /// The beats of f+1 members, or of 2f+1 if too few are firm. They need not agree, so a pulse waits for no replay
 /// and no consensus.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Pulse<P = Seal> {
     pub epoch: Epoch,
     /// Whether it has 2f+1 beats.
     pub is_full: bool,
     /// Each beat with its member's seat, in ascending order of the seats.
-    pub beats: Vec<(u8, Beat)>,
+    pub beats: Vec<(u8, Beat<P>)>,
 }
 
-impl Pulse {
+impl From<Pulse> for Pulse<Proof> {
+    fn from(Pulse { epoch, is_full, beats }: Pulse) -> Self {
+        let beats = beats.into_iter().map(|(seat, it)| (seat, it.with(Proof::Seal(it.seal))));
+        Self { epoch, is_full, beats: beats.collect() }
+    }
+}
+
+impl Pulse<Proof> {
+    /// The same pulse in the form that every version reads, unless it has a preimage.
+    pub(crate) fn sealed(&self) -> Option<Pulse> {
+        let sealed = |&(seat, beat): &(u8, Beat<Proof>)| match beat.seal {
+            Proof::Seal(seal) => Some((seat, beat.with(seal))),
+            Proof::Preimage(_) => None,
+        };
+        let beats = self.beats.iter().map(sealed).collect::<Option<_>>()?;
+        Some(Pulse { epoch: self.epoch, is_full: self.is_full, beats })
+    }
+
+    /// The seats whose beats have preimages.
+    pub(crate) fn hashed_seats(&self) -> impl Iterator<Item = u8> {
+        self.beats.iter().filter(|it| matches!(it.1.seal, Proof::Preimage(_))).map(|it| it.0)
+    }
+
+    pub(crate) fn is_hashed(&self) -> bool {
+        self.hashed_seats().next().is_some()
+    }
+}
+
+impl<P> Pulse<P> {
     /// The earliest of its clocks. A correct member had no more than this pulse shows at that time.
     pub fn clock(&self) -> u64 {
         self.beats.iter().map(|(_, beat)| beat.clock).min().unwrap_or(0)
@@ -119,16 +166,6 @@ impl Pulse {
             && !(self.is_full && self.beats.iter().any(|(_, beat)| beat.is_in_doubt()))
             && self.beats.is_sorted_by(|(one, _), (next, _)| one < next)
             && self.beats.iter().all(|&(seat, _)| usize::from(seat) < committee.size())
-    }
-
-    /// Whether the sitting members sealed it.
-    pub(crate) fn verify(&self, cx: Context) -> bool {
-        let committee = cx.chain.committee();
-        let seat = |number: u8| committee.seats().nth(number.into());
-        let claims = self.beats.iter().filter_map(|(at, beat)| Some(beat.claim(cx, seat(*at)?)));
-        self.epoch == committee.epoch()
-            && self.is_well_formed(cx)
-            && cx.chain.verify(&Vec::from_iter(claims))
     }
 }
 

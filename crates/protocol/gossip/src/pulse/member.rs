@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use cordon_ledger::{Context, Epoch, HostId, Seat, SecretKey, Time};
 
 use super::clock::FleetClock;
-use super::format::{Beat, IN_DOUBT, Pulse, beats_needed, millis, rank};
+use super::format::{Beat, IN_DOUBT, Preimage, Proof, Pulse, beats_needed, claim, millis, rank};
+use super::hash_chains::{ChainEnds, Checked, KnownChains, OwnChains};
 use crate::config::{BEATS_KEPT_FOR, SHUN_FOR, SLOT, SLOT_MS};
 use crate::message::Message;
 use crate::output::Output;
@@ -40,6 +41,8 @@ pub(crate) struct Beats {
     epoch: Epoch,
     /// The latest beat of each seat.
     heard: BTreeMap<Seat, Heard>,
+    /// The latest hashed beat of each seat, which has not been checked.
+    hashed: BTreeMap<Seat, (Beat<Preimage>, Box<ChainEnds>)>,
     /// The slot of each seat's latest beat whose progress this member has made too.
     matched: BTreeMap<Seat, u64>,
     /// The seats that have sent a false seal, each with the time until which it is ignored.
@@ -54,6 +57,7 @@ impl Beats {
         &mut self,
         cx: Context,
         clock: &FleetClock,
+        chains: &mut OwnChains,
         key: impl FnOnce() -> Option<(SecretKey, bool)>,
         out: &mut Vec<Output>,
     ) {
@@ -71,6 +75,11 @@ impl Beats {
             let lag = if is_in_doubt { IN_DOUBT } else { self.lag(cx, now / SLOT_MS) };
             let beat = Beat::new(cx, &key, now, lag);
             self.due = Some(cx.now + Time::from_millis(SLOT_MS - beat.clock % SLOT_MS));
+            // The hashed beat goes first, because the sealed one may complete a pulse.
+            if let Some((hashed, ends)) = chains.reveal(cx, &key, &beat) {
+                let message = Message::HashedBeat(committee.epoch(), hashed, ends.into());
+                out.push(Output::Send(committee.hosts().collect(), message));
+            }
             let message = Message::Beat(committee.epoch(), beat);
             out.push(Output::Send(committee.hosts().collect(), message));
         }
@@ -92,7 +101,7 @@ impl Beats {
     fn follow_committee(&mut self, cx: Context) {
         let committee = cx.chain.committee();
         if std::mem::replace(&mut self.epoch, committee.epoch()) != committee.epoch() {
-            (self.heard, self.matched, self.ignored) = Default::default();
+            (self.heard, self.hashed, self.matched, self.ignored) = Default::default();
         }
     }
 
@@ -115,6 +124,42 @@ impl Beats {
             clock.has_passed(it.at, it.beat.clock);
         }
         clock.is_settled |= heard.len() >= committee.quorum();
+    }
+
+    pub fn on_hashed_beat(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        beat: Beat<Preimage>,
+        ends: Box<ChainEnds>,
+    ) {
+        let committee = cx.chain.committee();
+        let Some(seat) = committee.seat_of(from).filter(|_| committee.has(cx.me)) else { return };
+        self.follow_committee(cx);
+        self.hashed.insert(seat, (beat, ends));
+    }
+
+    /// The same pulse, with preimages in place of as many of its seals as this member has true ones for.
+    pub fn with_preimages(
+        &self,
+        cx: Context,
+        mut pulse: Pulse<Proof>,
+        known: &mut KnownChains,
+    ) -> Pulse<Proof> {
+        let is_usual = pulse.is_firm()
+            && !pulse.is_full
+            && [pulse.epoch, self.epoch] == [cx.sequence().epoch; 2];
+        for (seat, beat) in pulse.beats.iter_mut().filter(|_| is_usual) {
+            let Some((hashed, ends)) = self.hashed.get(&Seat(*seat)) else { continue };
+            let offer = (*seat, hashed.with(Proof::Preimage(hashed.seal)));
+            if (hashed.slot(), hashed.height, hashed.number)
+                == (beat.slot(), beat.height, beat.number)
+                && known.check(cx, &[offer], &[(*seat, ChainEnds::clone(ends))]) == Checked::Genuine
+            {
+                *beat = offer.1;
+            }
+        }
+        pulse
     }
 
     /// Makes a pulse of a rank from `first` on, if there are enough beats. It uses only progress that this
@@ -159,12 +204,15 @@ impl Beats {
         usable.sort_by_key(|(_, it)| std::cmp::Reverse(it.beat.clock));
         let (mut beats, mut arrived) = (Vec::new(), Time::ZERO);
         for (&seat, it) in usable {
-            it.is_checked = it.is_checked || cx.chain.verify(&[it.beat.claim(cx, seat)]);
+            let (number, statement) = (seat.index() as u8, it.beat.statement(self.epoch));
+            it.is_checked = it.is_checked
+                || claim(cx, number, &statement, it.beat.seal)
+                    .is_some_and(|it| cx.chain.verify(&[it]));
             if !it.is_checked {
                 self.ignored.insert(seat, cx.now + SHUN_FOR);
                 continue;
             }
-            beats.push((seat.index() as u8, it.beat));
+            beats.push((number, it.beat));
             arrived = arrived.max(it.at);
             if beats.len() == needed {
                 break;

@@ -5,9 +5,13 @@
 //! the pulse on, and is current as of its time if it is *firm*. A pulse that shows more is a claim by its sender, from
 //! whom the host pulls. Liars can therefore keep news from a host only by keeping firm pulses from it too, and the
 //! host then [repairs](crate::repair) that by itself.
+//!
+//! Most pulses are *hashed*: their beats have [preimages](hash_chains) in place of seals, and so cost a host almost
+//! nothing to check. Members make both forms, since they give the sealed one to any host that polls them.
 
 mod clock;
 mod format;
+mod hash_chains;
 mod member;
 
 use std::cmp::Reverse;
@@ -15,26 +19,48 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Context, Height, HostId, Time};
 
+use crate::allowance::Allowance;
 use crate::config::{LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
 use crate::progress::NeighbourProgress;
 pub(crate) use clock::FleetClock;
-pub use format::{Beat, Pulse};
+pub use format::{Beat, Preimage, Proof, Pulse};
+pub use hash_chains::ChainEnds;
+pub(crate) use hash_chains::{Checked, KnownChains, OwnChains};
 pub(crate) use member::Beats;
+
+/// A pulse from a peer, with the ends of any hash chains that came with it.
+#[derive(Clone)]
+pub(crate) struct Offer {
+    pub arrived: Time,
+    pub pulse: Pulse<Proof>,
+    pub ends: Vec<(u8, ChainEnds)>,
+}
 
 /// A peer's pulses that this host has yet to accept: the first, and the latest. With only the latest, a host
 /// that always lags a little would never accept any.
 struct Waiting {
-    first: (Time, Pulse),
-    latest: Option<(Time, Pulse)>,
+    first: Offer,
+    latest: Option<Offer>,
+    /// Whether the peer has been asked for the ends that its pulse needs, and has sent nothing since.
+    lacks_ends: bool,
+}
+
+impl Waiting {
+    fn last(&self) -> &Pulse<Proof> {
+        &self.latest.as_ref().unwrap_or(&self.first).pulse
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Pulses {
     pub clock: FleetClock,
     pub beats: Beats,
+    /// It starts afresh with each firm pulse.
+    pub allowance: Allowance,
+    pub chains: KnownChains,
     /// The rank after the last pulse that each neighbour has sent or been sent.
     pub progress: NeighbourProgress<u64>,
-    newest: Option<Pulse>,
+    newest: Option<Pulse<Proof>>,
     /// When that arrived, or else when the host caught up. It is `None` until it has caught up.
     heard_at: Option<Time>,
     /// The slot of the newest firm pulse, and when that arrived or else when the host caught up.
@@ -43,6 +69,8 @@ pub(crate) struct Pulses {
     pub firm_height: Option<Height>,
     /// The peers that have been given the newest pulse in an answer. The fleet's size bounds them.
     served: BTreeSet<HostId>,
+    /// Those that have been given the ends for it, on request.
+    given_ends: BTreeSet<HostId>,
     /// Whether the newest pulse arrived two slots ago. The host then gives it to nobody, since to a peer
     /// whose clock has fallen behind the fleet's it could look new.
     is_stale: bool,
@@ -73,9 +101,14 @@ impl Pulses {
 
     /// The pulse for a peer that wants this rank or a higher one. A pulse is far larger than a poll, so
     /// each peer can draw it only once.
-    pub fn serve(&mut self, peer: HostId, rank: u64) -> Option<Pulse> {
+    pub fn serve(&mut self, peer: HostId, rank: u64) -> Option<Pulse<Proof>> {
         (self.would_serve(peer, rank) && self.served.insert(peer) && !self.is_stale)
             .then(|| self.newest.clone())?
+    }
+
+    /// The same, for a peer that lacks the ends to check it.
+    pub fn serve_again(&mut self, peer: HostId) -> Option<Pulse<Proof>> {
+        self.newest.as_ref().filter(|_| !self.is_stale && self.given_ends.insert(peer)).cloned()
     }
 
     pub fn would_serve(&self, peer: HostId, rank: u64) -> bool {
@@ -100,45 +133,59 @@ impl Pulses {
         let overdue = expected.map_or(latest, |at| at.min(latest)) + PULSE_GRACE;
         // A false hint must not have the host poll faster than its budget fills.
         let hinted = next.and_then(|clock| self.clock.hinted_time_of(clock));
-        Some(hinted.map_or(overdue, |at| overdue.min((at + PULSE_GRACE).max(arrived + POLL_COST))))
+        let sooner = |at: Time| overdue.min((at + PULSE_GRACE).max(arrived + POLL_COST));
+        Some(hinted.map_or(overdue, sooner) + self.allowance.extra)
     }
 
     /// Keeps a well-formed pulse of the sitting committee until the host has read its socket.
-    pub fn keep(&mut self, now: Time, from: HostId, pulse: Pulse) {
+    pub fn keep(&mut self, from: HostId, offer: Offer) {
         self.is_check_due = true;
+        // A member sends both forms. Taking the sealed one would make each host below this one check its seals.
+        let is_second_form = |first: &Pulse<Proof>| {
+            first.rank() == offer.pulse.rank() && first.is_hashed() && !offer.pulse.is_hashed()
+        };
         match self.waiting.get_mut(&from) {
-            Some(waiting) => waiting.latest = Some((now, pulse)),
-            None => drop(self.waiting.insert(from, Waiting { first: (now, pulse), latest: None })),
+            Some(waiting) if is_second_form(waiting.last()) => {}
+            Some(waiting) if !waiting.lacks_ends => waiting.latest = Some(offer),
+            _ => {
+                self.waiting
+                    .insert(from, Waiting { first: offer, latest: None, lacks_ends: false });
+            }
         }
     }
 
-    /// The newest waiting pulse that the host has reached, with its sender and its time of arrival.
-    /// Only that one need be checked.
-    pub fn best_waiting(&mut self, cx: Context) -> Option<(HostId, Time, Pulse)> {
+    /// Sets a peer's pulses aside until it sends another.
+    pub fn await_ends(&mut self, from: HostId) {
+        self.waiting.entry(from).and_modify(|waiting| waiting.lacks_ends = true);
+    }
+
+    /// The newest waiting pulse that the host has reached, with its sender. Only that one need be checked.
+    pub fn best_waiting(&mut self, cx: Context) -> Option<(HostId, Offer)> {
         let (first, epoch) = (self.next_rank(), cx.chain.committee().epoch());
         // A pulse that came from the future is dropped, since it would be old by the time that it looked new.
-        let is_of_use = |(at, pulse): &(Time, Pulse)| {
-            let is_timely = cx.now < *at + LEASE && !self.clock.is_in_future(*at, pulse.clock());
-            pulse.epoch == epoch && pulse.rank() >= first && is_timely
+        let is_of_use = |Offer { arrived, pulse, .. }: &Offer| {
+            cx.now < *arrived + LEASE
+                && !self.clock.is_in_future(*arrived, pulse.clock())
+                && pulse.epoch == epoch
+                && pulse.rank() >= first
         };
         self.waiting.retain(|_, waiting| {
             waiting.latest.take_if(|latest| !is_of_use(latest));
             is_of_use(&waiting.first)
                 || waiting.latest.take().map(|it| waiting.first = it).is_some()
         });
-        let all = self.waiting.iter().flat_map(|(&from, waiting)| {
-            [&waiting.first].into_iter().chain(&waiting.latest).map(move |(at, it)| (from, *at, it))
+        let all = self.waiting.iter().filter(|it| !it.1.lacks_ends).flat_map(|(&from, waiting)| {
+            [&waiting.first].into_iter().chain(&waiting.latest).map(move |it| (from, it))
         });
-        let reached = all.filter(|(.., pulse)| pulse.is_reached(cx));
-        let (from, at, best) = reached.max_by_key(|&(_, at, it)| (it.rank(), Reverse(at)))?;
-        Some((from, at, best.clone()))
+        let reached = all.filter(|(_, it)| it.pulse.is_reached(cx));
+        let (from, best) = reached
+            .max_by_key(|(_, it)| (it.pulse.rank(), it.pulse.is_hashed(), Reverse(it.arrived)))?;
+        Some((from, best.clone()))
     }
 
     /// The peers that have sent a pulse as new as the host's own, and so need not be sent that.
     pub fn senders(&self) -> Vec<HostId> {
-        let has_it = |waiting: &Waiting| {
-            waiting.latest.as_ref().unwrap_or(&waiting.first).1.rank() + 1 >= self.next_rank()
-        };
+        let has_it = |waiting: &Waiting| waiting.last().rank() + 1 >= self.next_rank();
         self.waiting.iter().filter(|(_, waiting)| has_it(waiting)).map(|(&from, _)| from).collect()
     }
 
@@ -151,13 +198,15 @@ impl Pulses {
     }
 
     /// Takes a pulse that is checked, and that the host has reached.
-    pub fn accept(&mut self, now: Time, arrived: Time, pulse: Pulse) {
+    pub fn accept(&mut self, now: Time, arrived: Time, pulse: Pulse<Proof>) {
         self.clock.has_passed(arrived, pulse.clock());
         if pulse.is_firm() {
             self.firm = (Some(pulse.slot()), arrived);
+            self.allowance = Allowance::default();
             self.firm_height = Some(pulse.highest().0);
         }
         self.served.clear();
+        self.given_ends.clear();
         self.is_stale = false;
         (self.newest, self.heard_at) = (Some(pulse), Some(arrived));
         self.renew(now);

@@ -67,6 +67,8 @@ pub enum Statement<'a> {
     /// Stands for the confirmation or the precommit whose digest is `statement`, from a member that has not replayed
     /// these of its signatures. See [`crate::Abstentions`].
     OnVouchers { statement: Digest, outgoing: Digest, unreplayed: &'a [Signature] },
+    /// The last values of a member's hash chains, whose preimages stand for its beats from this slot and this progress on.
+    ChainEnds { first_slot: u64, height: Height, sequence: Sequence, ends: &'a [[u8; 16]] },
 }
 
 impl Statement<'_> {

@@ -1,6 +1,7 @@
 //! Real hosts in virtual time, beside liars that a test plays by hand. Unlike the simulator's, a replay
 //! here takes as long as its input says. There is no loss, and by default every host has cores to spare.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -39,8 +40,13 @@ fn replay(input: &[u8]) -> (Vec<BugId>, Time) {
 /// No liar here forges a seal, so checking them would only take time.
 struct Credulous;
 
+thread_local! {
+    static SEALS_CHECKED: Cell<usize> = const { Cell::new(0) };
+}
+
 impl Verifier for Credulous {
-    fn verify(&self, _: &[SealClaim]) -> bool {
+    fn verify(&self, claims: &[SealClaim]) -> bool {
+        SEALS_CHECKED.set(SEALS_CHECKED.get() + claims.len());
         true
     }
 }
@@ -104,6 +110,8 @@ pub struct World {
     pub liars: Option<Liars>,
     /// These hosts reach each other, and no one else.
     pub cut_off: BTreeSet<HostId>,
+    /// These hosts get no core until that time.
+    pub stalled: (BTreeSet<HostId>, Time),
     /// These hosts hear nothing, and are still heard.
     pub deaf: BTreeSet<HostId>,
     /// The size of all the inputs that have been sent to members in candidates.
@@ -133,7 +141,11 @@ pub struct World {
     pub sent: BTreeMap<&'static str, usize>,
     /// How many messages each host has been sent.
     pub received: BTreeMap<HostId, usize>,
-    /// How many of those held blocks.
+    /// How many seals each host has checked, apart from those in aggregates.
+    pub seals_checked: BTreeMap<HostId, usize>,
+    /// These hosts run 0.3.0, as far as pulses go: they neither read nor send the hashed kinds.
+    pub released: BTreeSet<HostId>,
+    /// How many of the messages held blocks.
     pub pages_received: BTreeMap<HostId, usize>,
     /// How many held a certificate, for all hosts together.
     pub certificates_sent: usize,
@@ -171,6 +183,7 @@ impl World {
             hosts,
             liars: None,
             cut_off,
+            stalled: Default::default(),
             deaf: BTreeSet::new(),
             candidate_bytes,
             pulls_from_members: 0,
@@ -187,6 +200,8 @@ impl World {
             loses_ballots: false,
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
+            seals_checked: BTreeMap::new(),
+            released: BTreeSet::new(),
             pages_received: BTreeMap::new(),
             certificates_sent: 0,
             member_takes: |_| Time::ZERO,
@@ -228,6 +243,10 @@ impl World {
         let host = Host::new(self.now, setup, Recovery::new(self.genesis.clone())).unwrap();
         self.hosts.insert(me, host);
         self.post(me, Time::ZERO, Input::Date(self.now));
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
     }
 
     /// The correct hosts that were not on the first committee.
@@ -317,6 +336,13 @@ impl World {
             self.now = at;
             match input {
                 Input::Message { .. } if self.deaf.contains(&to) => {}
+                Input::Message {
+                    from,
+                    message:
+                        Message::Gossip(
+                            gossip::Message::HashedBeat(..) | gossip::Message::HashedPulse(..),
+                        ),
+                } if self.released.contains(&from) || self.released.contains(&to) => {}
                 Input::Message { from, .. }
                     if self.cut_off.contains(&from) != self.cut_off.contains(&to) => {}
                 Input::Message {
@@ -330,6 +356,14 @@ impl World {
                     self.sockets.entry(to).or_default().push((from, message))
                 }
                 Input::Tick if self.ticks.get(&to) != Some(&at) => {}
+                input if at < self.stalled.1 && self.stalled.0.contains(&to) => {
+                    // The hosts get their turns in no useful order, and each reads its socket before its timers fire.
+                    let turn = self.stalled.1
+                        + Time::from_micros(Digest::of("turn", &to).word(0) % 20_000);
+                    let is_tick = matches!(input, Input::Tick);
+                    self.ticks.extend(is_tick.then_some((to, turn + Time::from_nanos(1))));
+                    self.post(to, turn + Time::from_nanos(is_tick.into()) - at, input)
+                }
                 input if self.hosts.contains_key(&to) => self.step(to, input),
                 Input::Message { from, message } => {
                     let mut liars = self.liars.take();
@@ -347,7 +381,9 @@ impl World {
             self.ticks.remove(&me);
         }
         let (host, mut actions) = (self.hosts.get_mut(&me).unwrap(), Vec::new());
+        SEALS_CHECKED.set(0);
         host.step(self.now, input, &mut actions);
+        *self.seals_checked.entry(me).or_default() += SEALS_CHECKED.get();
         let due = host.next_tick().max(self.now);
         if self.ticks.get(&me).is_none_or(|&set| due < set) {
             self.ticks.insert(me, due);

@@ -1,0 +1,37 @@
+# A late pulse on a busy machine draws no more copies
+
+A host whose own timer fires late gives its parent and its neighbours that much more time, and a first graft lasts only for the pulse that is late. A host floods a certificate to one neighbour, and to six only if the tree has lately failed nearby.
+A stall of a machine then costs no further messages, where it tripled those of the next six seconds.
+
+## The problem
+
+We captured the datagrams of 600 hosts on four shared cores, during four lone signatures. After the second, a pulse was 200 ms late everywhere, because the hosts were waiting for cores. Each host then asked its neighbours to push to it, and they did for 5 s.
+A host sent 32 pulses in 4 s where it usually sends 8, and four copies of the block where it usually sends one.
+
+## What each change gained
+
+These are counts in virtual time, from `relaying.rs` in the host's tests, with 1,200 hosts.
+
+| | Without | With |
+|---|---|---|
+| The allowance for a late timer: messages to a host in the 6 s from a stall of 300 ms. They are 17 with no stall | 57 | 18 at most |
+| The short first graft: further copies that one lost pulse brings | 20, reasoned | 2 |
+| The calm flood: copies of a certificate for the median host | 7, reasoned | 2 |
+
+**The allowance** needs no message and no new input. A timer that is 5 ms late or more has waited for a core, and no peer can bring that about. The wait is then longer by twice that delay again, up to 400 ms for each pulse.
+We did not use the shell's measure of lag. It counts one stall as 50 ms at most, and is known only after the turn in which the timers have fired.
+
+**The flood has three widths.** A fixed width of two took up to 648 ms where 30% of hosts fell silent, against 94 for six. And with 1% of datagrams lost, one spare copy leaves a host in 10,000 waiting for the next pulse.
+
+| A host floods | If |
+|---|---|
+| One neighbour | It has seen no failure for 30 s |
+| Six | It has asked for a graft or granted one in that time, or has had a copy from a neighbour that floods all 16. In the last case it also sends the certificate that it has already passed on |
+| All 16 | Its parent's copy is missing |
+
+A flood of six makes nobody else widen, so one dead branch does not widen a whole datacenter. The test in which 30% of 4,000 hosts fall silent just before an outbreak keeps its limit of 60 ms.
+Without any flood a lone signature would cost three datagrams and not four, but nothing would notice a dead branch before the next pulse.
+
+**A certificate no longer waits for a full socket.** An ordinary host put off its timers, and with them the check of a certificate that it had read, for up to 32 turns of 64 datagrams. That check now ends the turn in which the certificate is read.
+
+**Certificates in a burst** are 120 ms apart for the first twelve, and 300 ms after those. A fixed gap of 120 ms would cost each host eight checks a second for as long as traitors have true bugs.
