@@ -8,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/single_threaded.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -16,6 +17,20 @@
 #include "logged_io.h"
 
 static void close_descriptor(void *number) { close((int)(intptr_t)number); }
+
+static __thread bool has_put_off_closing;
+
+/* The argument has the connection's number above the descriptor. If the log was given up with no commit, the program may
+ * have closed that again, or put another file there. */
+static void close_later(void *packed) {
+    const int descriptor = (int)(uintptr_t)packed;
+    has_put_off_closing = false;
+    if (cordon_descriptor(descriptor)->connection == (uintptr_t)packed >> 32) close(descriptor);
+}
+
+void cordon_free_descriptors(void) {
+    if (has_put_off_closing) cordon_undo_commit();
+}
 
 static int opened(int descriptor) {
     if (descriptor >= 0) cordon_undo_at_rewind(close_descriptor, (void *)(intptr_t)descriptor);
@@ -28,6 +43,7 @@ bool cordon_opened_since_checkpoint(int descriptor) { return opening_of(descript
 
 static int open_logged(int folder, const char *path, int flags, va_list rest) {
     if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
+    cordon_free_descriptors();
     mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;
     int descriptor = opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
     cordon_undo.has_looked_outside |= descriptor < 0;
@@ -51,11 +67,24 @@ int cordon_logged_openat(int folder, const char *path, int flags, ...) {
     return descriptor;
 }
 
+/* A request may evict another client before its fault. That client's connection stays open until the commit, which comes
+ * before the thread can wait, accept or open. Another thread could still be waiting for its end. */
+static bool put_off_closing(int descriptor) {
+    if (!cordon_undo_open() || !__libc_single_threaded || !is_at_client() || owner()->descriptor == descriptor) return false;
+    if (!is_live_client(descriptor) || cordon_descriptor(descriptor)->unread) return false;
+    const uintptr_t packed = (uintptr_t)cordon_descriptor(descriptor)->connection << 32 | descriptor;
+    cordon_undo_save(&has_put_off_closing, sizeof has_put_off_closing);
+    /* It counts as much freed memory, so that no blocking read keeps the log open. */
+    const bool is_put_off = cordon_undo_at_commit(close_later, (void *)packed, PINNED_BYTES_MAX + 1);
+    has_put_off_closing |= is_put_off;
+    return is_put_off;
+}
+
 int cordon_logged_close(int descriptor) {
     struct action *opening = opening_of(descriptor);
     if (opening)
         opening->run = NULL;
-    else if (cordon_redo_is_unseen())
+    else if (cordon_redo_is_unseen() || put_off_closing(descriptor))
         return 0;
     else
         cordon_undo_commit();

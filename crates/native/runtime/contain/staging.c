@@ -11,8 +11,6 @@
 #include "../record/descriptors.h"
 #include "logged_io.h"
 
-enum { PINNED_BYTES_MAX = 256 << 10 };
-
 bool cordon_has_foreign_reads;
 /* Files are read only with `read`. */
 static bool has_foreign_file_reads;
