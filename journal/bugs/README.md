@@ -309,6 +309,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-8, K2, undo-50, undo-70, undo-71, undo-77, undo-81, undo-82 | [Failing a reply that has arrived undoes the work that followed it](sent-reply-is-failed.md) |
 | contain-13 | [A request that was carried out was called blocked, and one attack counted as seven](carried-out-is-called-blocked.md) |
 | contain-14 | [The status stayed "protected" while attacks killed workers](crashes-are-invisible.md) |
+| public-23 | [A fault after an eviction ended the worker](eviction-ends-the-worker.md) |
+| public-27, public-32 | [Failed assertions and crashes in libraries got no signature](../decisions/aborts-and-library-crashes.md) |
 | core-1 | [Hosts with a full disk took seats](seat-with-a-full-disk.md) |
 | core-2, stress-8, clients-18, stress-12 | [Hosts with no sandbox took seats and volunteered as witnesses](seat-without-a-sandbox.md) |
 | core-3 | [Substitutes gave one datacenter over f seats](crowded-datacenter.md) |

@@ -14,6 +14,7 @@
 #include "llvm/Support/KnownBits.h"
 
 #include "gaps.h"
+#include "endings.h"
 #include "harness.h"
 #include "library.h"
 #include "sharing.h"
@@ -319,6 +320,7 @@ void Checker::run() {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
             if (call->isIndirectCall()) checkCallee(*call);
             checkLibraryCall(*call, *this);
+            checkEnding(*call, *this);
             if (waits(*call)) announceWait(*call);
             noteElements(*call);
         } else {

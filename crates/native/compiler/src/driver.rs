@@ -60,6 +60,10 @@ const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
 /// The runtime's `tls_filters.c` watches the program's own calls of these.
 const WRAPS: &str = "-Wl,--wrap=BIO_ctrl,--wrap=BIO_push";
 
+/// Each option that clang does not know, and the variable that tells the pass. `pass/endings.h` says why they are off.
+const OWN_OPTIONS: [(&str, &str); 2] =
+    [("-fcordon-aborts", "CORDON_ABORTS"), ("-fcordon-library-crashes", "CORDON_LIBRARY_CRASHES")];
+
 const STOPS_BEFORE_LINKING: [&str; 6] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"];
 const LINKS_PART: [&str; 4] = ["-r", "-i", "-Ur", "--relocatable"];
 const LINKS_LIBRARY: [&str; 3] = ["-shared", "--shared", "-Bshareable"];
@@ -157,6 +161,8 @@ pub fn command(
     arguments: &[impl AsRef<OsStr>],
 ) -> Result<Command, Error> {
     let mut arguments: Vec<OsString> = arguments.iter().map(Into::into).collect();
+    let is_own = |argument: &mut OsString| OWN_OPTIONS.iter().any(|it| argument == it.0);
+    let own = Vec::from_iter(arguments.extract_if(.., is_own));
     let jobs = jobs(language, folder, &arguments)?;
     refuse_rival_sanitizers(&jobs)?;
     let mut plugin = OsString::from("-fpass-plugin=");
@@ -167,6 +173,12 @@ pub fn command(
 
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());
+    for (option, variable) in OWN_OPTIONS {
+        match own.iter().any(|it| it == option) {
+            true => clang.env(variable, ""),
+            false => clang.env_remove(variable),
+        };
+    }
     if arguments.iter().any(|it| it == "-ffunction-sections") {
         clang.env("CORDON_FUNCTION_SECTIONS", "");
     }

@@ -77,6 +77,8 @@ pub enum Class {
     Division = 7,
     /// Recursion that exhausts the stack.
     StackOverflow = 8,
+    /// A failed assertion, or a call of `abort`, that follows no failed call.
+    Abort = 9,
 }
 
 /// The name of a bug.

@@ -469,6 +469,13 @@ uint64_t cordon_site_of_crash(const greg_t *registers);
 /* Takes a fault that is about to cause `signal`. If the program may recover, it waits for `cordon_check_crash`. */
 void cordon_foresee_crash(struct cordon_fault fault, int signal);
 
+/* ---- endings.c */
+
+/* The key of the running call of an unchecked library, if the code at `code` can belong to that. Otherwise it is 0. */
+uint64_t cordon_site_of_library_call(const char *code);
+/* The thread jumps out of its calls. */
+void cordon_forget_calls(void);
+
 /* ---- depth.c */
 
 void cordon_depth_start(void);

@@ -38,6 +38,7 @@ static struct cordon_fault refused_access(const greg_t *registers) {
     enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2, PAGE_FAULT_FETCHES = 16 };
     bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;
     struct cordon_fault fault = {.kind = CORDON_WILD, .site = cordon_site_of_crash(registers), .write = write};
+    if (!fault.site) fault.site = cordon_site_of_library_call((const char *)registers[REG_RIP]);
     const char *address = (const char *)registers[REG_CR2];
     struct object request;
     /* A call through a spoiled pointer lands there only by the luck of one start-up's addresses. */
@@ -77,7 +78,7 @@ void cordon_check_crash(int number, const void *context, bool is_fatal) {
 }
 
 void cordon_check_recovery(const void *context) {
-    if (!context) cordon_withdraw_crash();
+    if (!context) cordon_withdraw_crash(), cordon_forget_calls();
     if (!pending.site) return;
     /* The same access can succeed if the handler has mapped its page. A null pointer or a division cannot. */
     bool tries_again = context && digest_of(registers_of(context)) == registers_at_crash;

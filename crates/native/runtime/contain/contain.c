@@ -227,13 +227,26 @@ static void contain(const struct cordon_fault *fault, bool intact) {
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }
 
+/* An abort is only ever undone back to its request's read, so the request has changed nothing outside. If it has looked at a
+ * file or may have looked at shared memory, it may have found damage there. It then goes ahead, to save the program's data. */
+static void contain_abort(const struct cordon_fault *fault) {
+    cordon_expect_faults();
+    if (cordon_redo.stage != REDO_IDLE || (!cordon_undo.has_looked_outside && !cordon_has_shared_memory())) {
+        cordon_try_redoing(fault, false);
+        cordon_redo_forget_read();
+        try_failing_read(fault);
+        if (cordon_undo.checkpoint.kind == AT_READ && !cordon_batch_count() && owner()->verdict == UNJUDGED) try_failing_last_reader(fault);
+    }
+    cordon_note_containment(fault, CORDON_WORKER_ENDED);
+}
+
 bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
     if (fault->kind == CORDON_WILD) suspect_refusal(fault);
     const enum cordon_decision decision = cordon_judge(fault);
     cordon_may_recover = false;
     if (decision == CORDON_PROCEED) return false;
     cordon_note_stop(fault, decision);
-    contain(fault, intact);
+    fault->kind == CORDON_ABORT ? contain_abort(fault) : contain(fault, intact);
     return true;
 }
 

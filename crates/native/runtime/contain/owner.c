@@ -61,6 +61,7 @@ void cordon_note_closing(int descriptor) {
 }
 
 void cordon_note_any_wait(void) {
+    cordon_check_new_work(false);
     cordon_owner.has_waited = true;
     cordon_serving.runs_on = false;
 }
@@ -142,6 +143,7 @@ void cordon_note_lock(const void *queue) {
 }
 
 void cordon_note_wait(const void *queue) {
+    cordon_check_new_work(false);
     if (cordon_log.pauses || (has_owner() && !is_owner_inherited && !is_queue(queue))) return;
     if (!is_queue(queue)) cordon_owner.queues[cordon_owner.queue_count++ % QUEUES_MAX] = queue;
     cordon_owner.has_replied = false;
@@ -188,6 +190,7 @@ static bool answers_for_owner(const struct descriptor *source) {
 
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
     cordon_poll();
+    cordon_check_new_work(received);
     struct descriptor *source = cordon_descriptor(descriptor);
     if (!source) return false;
     if (received) cordon_note_request(descriptor), source->owes_answer = false;

@@ -95,6 +95,8 @@ void cordon_map_ahead(void);
 void cordon_check_crash(int number, const void *context, bool is_fatal);
 /* Comes when the program's own handler returns, or with null when the thread jumps or throws. */
 void cordon_check_recovery(const void *context);
+/* The thread has read input, or is about to wait for work. */
+void cordon_check_new_work(bool has_input);
 /* Comes before a signal's handler, which uses the stack below any call that was waiting. */
 void cordon_stack_wake(void);
 

@@ -47,7 +47,7 @@ static bool hides_crashes;
 void doubt_crashes(void) { hides_crashes = may_refuse(); }
 
 static bool is_hidden(const struct cordon_fault *fault) {
-    return hides_crashes && (fault->kind == CORDON_WILD || fault->kind == CORDON_DIVISION);
+    return hides_crashes && (fault->kind == CORDON_WILD || fault->kind == CORDON_DIVISION || fault->kind == CORDON_ABORT);
 }
 
 EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {

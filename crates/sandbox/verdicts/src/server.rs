@@ -288,6 +288,7 @@ impl Server {
             (Class::Stale, _) => "stack-use-after-scope",
             (Class::Wild, _) => "SEGV",
             (Class::Division, _) => "FPE",
+            (Class::Abort, _) => "ABRT",
             (Class::StackOverflow, _) => "stack-overflow",
         };
         let block = || object.map(|origin| format!("a block from {origin}"));

@@ -51,8 +51,9 @@ impl Inquiry<'_> {
         let mut outcome = self.play(self.snapshot, self.transcript, &[])?;
         let (found, lacks) = (self.names(&outcome), &outcome.heard.lacks);
         // A crash is what a correct program does for want of anything. Other faults need a file's contents.
-        let (crashes, others): (Vec<BugName>, _) =
-            found.iter().partition(|it| matches!(it.class, Class::Wild | Class::Division));
+        let (crashes, others): (Vec<BugName>, _) = found
+            .iter()
+            .partition(|it| matches!(it.class, Class::Wild | Class::Division | Class::Abort));
         let opened = [&NONE_OF_KERNEL[..], &[ALL_OPENED]].concat();
         outcome.doubtful.extend(self.avoided_by(
             &at_least(lacks, Lack::Opened),

@@ -331,6 +331,7 @@ pub(crate) fn describe(bundle: &Bundle, fault: &Fault) -> String {
         Class::Stale => format!("a {access} of a variable whose scope has ended"),
         Class::Wild => format!("a {access} through a wild pointer"),
         Class::Division => "an impossible division".into(),
+        Class::Abort => "a failed assertion".into(),
         Class::StackOverflow => "a stack overflow".into(),
     };
     let site = bundle.sites().get(fault.name.site);
