@@ -17,3 +17,5 @@ Limits by count alone were built first. An attack of 1 KB with a checksum then t
 **Still open.** Binary bytes are tried place by place for 128 replays from each end of the input. Between those, a byte is overwritten only if the fault needs its value nowhere, or if it is in a printable run of six or more. Trying every place would leave any compressed attack of a few kilobytes unsigned. A text's words of one or two letters stay too, as does a word of which the fault needs a part. So can words with 64 needed ones on each side of them, and binary data with a row of 32 needed bytes on each side.
 
 **Tests.** `other_requests_among_the_many_reads_of_an_attack_go`, `padding_of_many_different_reads_is_overwritten`, `a_request_goes_though_it_shares_a_read_with_the_attack`, `a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack` and the expected failure, in `minimising.rs` of `cordon-replay`. The case `secret_beside_a_slow_attack.py`.
+
+**Since 0.4.0.** The limits on words, replays and rows are gone, and [each part that stays is tried against the final evidence](../decisions/search-in-rounds.md). Words of one or two letters still stay, as does a word of which the fault needs a part, and [a silent request amid a long attack](../decisions/bound-on-trials.md#what-is-left). The expected failure now shows the first.

@@ -12,4 +12,4 @@ Ids: verdict-400, verdict-402. Fixed.
 
 **Cost.** A search can outlast its deadline by a replay. Servers that fork for each client, as rsync does, gain nothing from other cores.
 
-**Tests.** `recordings/trial_cut_short.py` in `testing/known-bugs/cases`, and `nothing_is_played_ahead_if_a_request_makes_a_thread` in `cordon-replay`.
+**Tests.** `recordings/trial_cut_short.py` in `testing/known-bugs/cases`, and `recordings/token_under_a_limit_on_tasks.py`. [Rounds](../decisions/search-in-rounds.md) have since replaced playing ahead.

@@ -15,3 +15,5 @@ Ids: verdict-382. Partly fixed.
 **Still open.** Punctuation inside a needed word stays, as does a value with a check digit. If all the reads are one sender's, a word of under eight bytes gets no second stand-in, since nearly all of those are the protocol's own.
 
 **Test.** `testing/known-bugs/run verdict-382` checks the fix, and is an expected failure for punctuation.
+
+**Since 0.4.0.** A run of five or more marks of punctuation is overwritten too, but for its ends. The expected failure now shows a value with check digits.

@@ -1,6 +1,6 @@
 # What may leave in a transcript when time is short
 
-A read leaves the host only if a replay without it has lost the fault, if it equals such a read, or if it has been overwritten. That holds for the faulting connection too. A search that cannot show this within its 10 s, and 60 s more for overwriting, reports nothing.
+A read leaves the host only if a replay without it has lost the fault, if it equals such a read, or if it has been overwritten. That holds for the faulting connection too. A search that cannot show this within its 10 s, and 60 s more for overwriting, reports nothing. [The search in rounds](search-in-rounds.md) has since replaced the steps and limits that are described here.
 
 ## The problem
 

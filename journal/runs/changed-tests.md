@@ -1036,3 +1036,13 @@ All of these await a second reader.
 | `a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse` expects a hashed pulse, which a member follows with the sealed one | Awaiting a second reader |
 | The lab's bad relays and traitors swallow and garble hashed pulses too. The simulator's adversary spends preimages, in random runs and in `EVERY_TACTIC`. The audit's `Link.ask` passes over the new kinds, as it does over pulses | They only add. Awaiting a second reader |
 | `a_trickle_of_old_vouchers_does_not_put_off_a_handover` failed on its seed 2 once the random stream had moved. In 10 of 60 seeds the draw nominates the silent traitor, and the handover waits 2.7 s for its replacement. The other 50 took 200 ms at most | The test now tries 12 seeds, and judges those whose nominees are correct, with the same limit. Awaiting a second reader |
+
+## Changes for the search in rounds
+
+| Change | Verdict |
+|---|---|
+| `nothing_is_played_ahead_if_a_request_makes_a_thread` is deleted, since such trials now run side by side until the host refuses one a thread. `token_under_a_limit_on_tasks.py` still checks the leak that it stood for | Awaiting a second reader |
+| `time_random_bytes_and_back_ends_stay_when_they_are_needed` expects `a000000001` for a spare number, and not `0000000001` | Awaiting a second reader |
+| replay-11's expected failure in `minimising.rs` must now pass. A new one shows what is left: a word of two letters | Awaiting a second reader |
+| `value_of_a_checked_form.py` asserts that punctuation is overwritten, and expects a failure for check digits | Awaiting a second reader |
+| `short_token_that_speeds_the_fault.py` looks for a token's first three bytes only in the transcript, and for the whole token in all of the export. It had found three bytes by chance in the compressed build, 108 KB before a transcript that held only zeroes and filler | Awaiting a second reader |

@@ -176,6 +176,7 @@ static void renew_object(struct descriptor *first) {
 }
 
 void renew_descriptors(void) {
+    for (size_t at = 0; at < descriptor_count; at++) descriptors[at].renewed = false;
     for (size_t at = 0; at < descriptor_count; at++)
         if (!descriptors[at].renewed) renew_object(&descriptors[at]);
     for (const struct watch *it = watches; it < watches + watch_count; it++)

@@ -396,6 +396,13 @@ long current_thread_id(long thread);
 
 void prepare_snapshot(int landlock_rules);
 
+/* ---- rewinding.c */
+
+/* Comes before the process is confined. */
+void prepare_rewinding(void);
+/* Returns in a new process for each trial, with its channel and its world. The memory is then as it was at this call. */
+const int *await_trial(void);
+
 /* ---- requests.c and undoing.c: a harness, which is called with each request. */
 
 extern bool serves_requests;

@@ -47,28 +47,30 @@ static bool fork_replay(uint64_t id) {
     return false;
 }
 
-static void become_replay(int own_channel, int own_world, bool reusable) {
+static void leave_snapshot(void) {
     replaying = true;
-    if (reusable && (has_other_threads() || has_mirrored_memory)) RAW(exit_group, 0);
     must(RAW(setpgid, 0, 0), "start a process group");
     must(RAW(prctl, PR_SET_PDEATHSIG, SIGKILL), "follow the snapshot");
     must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
     must(RAW(setrlimit, RLIMIT_CPU, &((struct rlimit){UNWATCHED_SECONDS, UNWATCHED_SECONDS})), "limit its time");
-    must(RAW(dup3, own_channel, channel, 0), "replace its channel");
-    RAW(close, own_channel);
-    enter_world(own_world);
+}
+
+/* `received` has the channel and the world. */
+static void take_own_objects(const int *received) {
+    must(RAW(dup3, received[0], channel, 0), "replace its channel");
+    RAW(close, received[0]);
+    enter_world(received[1]);
     renew_descriptors();
     renew_locks();
     forget_other_ids();
-    /* Such a replay makes no system call, so nothing but a mapping can change its file. */
-    if (!reusable) renew_shared_memory();
-    announce_listeners();
-    if (reusable) own_maps = must(hide(RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY)), "read its mappings");
+}
+
+static void restrict_files(void) {
     must(RAW(landlock_restrict_self, rules, 0), "apply Landlock");
     RAW(close, rules);
-    /* Such a replay applies a far stricter filter, and then says that it is ready. */
-    if (reusable) return;
-    revive_threads();
+}
+
+static void restrict_calls(void) {
     const struct sock_fprog filter = {settings.filter_length, settings.filter};
     const int flags =
         SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
@@ -76,6 +78,35 @@ static void become_replay(int own_channel, int own_world, bool reusable) {
     tell(MESSAGE_READY, RAW(getpid), 0, listener);
     /* No input is read before this: the supervisor waits for this thread to sleep, unless it is the only one. */
     RAW(close, listener);
+}
+
+static void become_replay(const int *received, bool reusable) {
+    if (reusable && (has_other_threads() || has_mirrored_memory)) RAW(exit_group, 0);
+    leave_snapshot();
+    take_own_objects(received);
+    /* Such a replay makes no system call, so nothing but a mapping can change its file. */
+    if (!reusable) renew_shared_memory();
+    announce_listeners();
+    if (reusable) own_maps = must(hide(RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY)), "read its mappings");
+    restrict_files();
+    /* Such a replay applies a far stricter filter, and then says that it is ready. */
+    if (reusable) return;
+    revive_threads();
+    restrict_calls();
+}
+
+/* Returns in each trial. A trial can take its rewinder over, so that is confined as any replay is, and holds nothing
+ * of the snapshot's. */
+static void become_rewinder(const int *received) {
+    leave_snapshot();
+    take_own_objects(received);
+    prepare_rewinding();
+    restrict_files();
+    restrict_calls();
+    take_own_objects(await_trial());
+    renew_shared_memory();
+    announce_listeners();
+    revive_threads();
 }
 
 /* Returns only in a replay. */
@@ -88,7 +119,7 @@ static void become_snapshot(void) {
     uint64_t server_action[4];
     const uint64_t default_action[4] = {0};
     RAW(rt_sigaction, SIGCHLD, default_action, server_action, sizeof(uint64_t));
-    tell(MESSAGE_FROZEN, RAW(getpid), FOLLOWS_UNKNOWNS | HAS_FULL_MACHINE | HAS_REAL_TLS | has_unknown(), -1);
+    tell(MESSAGE_FROZEN, RAW(getpid), FOLLOWS_UNKNOWNS | HAS_FULL_MACHINE | CAN_REWIND | HAS_REAL_TLS | has_unknown(), -1);
     struct message request;
     int received[3];
     while (receive_with(channel, &request, sizeof request, received) > 0) {
@@ -98,8 +129,11 @@ static void become_snapshot(void) {
             enter_world(received[0]);
             cordon_replay_arm();
         } else if (fork_replay(request.id)) {
+            const bool rewinds = request.kind == MESSAGE_FORK_REWINDER;
+            if (rewinds) become_rewinder(received);
             RAW(rt_sigaction, SIGCHLD, server_action, NULL, sizeof(uint64_t));
-            become_replay(received[0], received[1], request.kind == MESSAGE_FORK_REUSABLE);
+            if (rewinds) tell(MESSAGE_READY, RAW(getpid), 0, -1);
+            else become_replay(received, request.kind == MESSAGE_FORK_REUSABLE);
             return;
         }
         RAW(close, received[0]);

@@ -41,6 +41,8 @@ enum message_kind {
     MESSAGE_MISSING = 21,       /* The program found nothing at the path, or for the `$` and variable, that follows
                                  * the message. `number` is 1 if it tried to open it, 2 if it asked for its status,
                                  * and 3 if it needs the name to be free. */
+    /* From the supervisor. The new process takes MESSAGE_FORK in its turn, for one trial at a time. */
+    MESSAGE_FORK_REWINDER = 22,
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
@@ -51,7 +53,7 @@ enum message_kind {
 enum { REFUSED_BY_HOST = 1 };
 
 /* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
-enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4, HAS_REAL_TLS = 128 };
+enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4, CAN_REWIND = 64, HAS_REAL_TLS = 128 };
 
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 

@@ -35,7 +35,10 @@ def leaks(name, milliseconds, secrets):
     assert detector.signs(1)
     evidence = detector.evidence()
     detector.fleet.stop()
-    return any(secret[:3] in evidence for secret in secrets)
+    # The export also has the compressed build, in which any three bytes may come by chance.
+    transcript = evidence[evidence.index(b"cordon transcript 1\n") :][:512]
+    assert b"x" * 16 in transcript
+    return any(secret in evidence or secret[:3] in transcript for secret in secrets)
 
 
 @fixed_bug("verdict-305", needs=["libssl-dev", "openssl"])

@@ -1,9 +1,9 @@
 """An attack needs two records from other clients, whatever those hold. Each came on a connection of its own.
 
-Trigger: the server takes only text in quotes, and the records are all punctuation.
-Control: the records are overwritten if it takes any text, only capitals and digits, only valid UTF-8, or only pairs of
-digits.
-Expected failure: the evidence holds the punctuation.
+Trigger: the server takes only numbers with the right check digits.
+Control: the records are overwritten if it takes any text, only capitals and digits, only valid UTF-8, only pairs of
+digits, or only text in quotes.
+Expected failure: the evidence holds the numbers.
 """
 
 from rig.recordings import FreshDetector
@@ -15,6 +15,7 @@ static int is_any(unsigned char *text) { return 1; }
 static int is_account(unsigned char *text) { return !text[strspn(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789")]; }
 static int is_pairs(unsigned char *text) { return strspn(text, "0123456789 ") == 14; }
 static int is_quoted(unsigned char *text) { return *text == '"' && strchr(text + 1, '"'); }
+static int is_checked(unsigned char *text) { return strtoull(text, NULL, 10) % 97 == 42; }
 static int is_unicode(unsigned char *text) {
     while (*text) {
         if (*text >= 0x80 && *text < 0xc2) return 0;
@@ -49,4 +50,6 @@ def case():
     assert keeps("account", ACCOUNTS)
     assert keeps("unicode", PHRASES)
     assert keeps("pairs", [b"06 92 34 56 79", b"07 98 76 54 31"])
-    expect(keeps("quoted", [b'"#$%&*+,-./:;<"', b'"=>?@[]^_{|}~#"']), "other clients' punctuation stays on the host")
+    assert keeps("quoted", [b'"#$%&*+,-./:;<"', b'"=>?@[]^_{|}~#"'])
+    numbers = [b"%d" % (97 * it + 42) for it in (31415926535897, 27182818284590)]
+    expect(keeps("checked", numbers), "other clients' numbers stay on the host")

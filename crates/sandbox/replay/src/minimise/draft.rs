@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use cordon_native::{Clock, Event, Transcript};
 
+use super::pieces::is_text;
 use crate::sandbox::is_answer;
 
 /// A shorter pause between two reads may be only the time that a busy server took.
@@ -108,11 +110,23 @@ impl Draft {
     }
 
     /// What the server read at this event, if it is a read.
-    pub fn input(&self, at: usize) -> Option<&bytes::Bytes> {
+    pub fn input(&self, at: usize) -> Option<&Bytes> {
         match &self.events[at] {
             Event::Data { bytes, .. } | Event::Datagram { bytes, .. } => Some(bytes),
             _ => None,
         }
+    }
+
+    /// The bytes of a read, or the random ones. Any other event has none.
+    pub fn contents(&self, at: usize) -> Bytes {
+        match &self.events[at] {
+            Event::Random { bytes } => bytes.clone(),
+            _ => self.input(at).cloned().unwrap_or_default(),
+        }
+    }
+
+    pub fn replace(&mut self, at: usize, contents: Bytes) {
+        set_contents(&mut self.events[at], contents);
     }
 
     /// Whether these are reads of one connection, with hardly a pause between them.
@@ -130,7 +144,7 @@ impl Draft {
     pub fn set_manner_between(&mut self, manner: Manner, answered: &BTreeSet<usize>) {
         self.is_ticking = manner == Manner::Ticking;
         for events in self.by_owner.values() {
-            let length = |at: usize| self.input(at).map(bytes::Bytes::len);
+            let length = |at: usize| self.input(at).map(Bytes::len);
             let longest = events.iter().filter_map(|at| length(*at)).max();
             let is_joined = |pair: &[usize]| match manner {
                 _ if self.is_pause(pair[0]) && self.is_pause(pair[1]) => true,
@@ -146,8 +160,27 @@ impl Draft {
         }
     }
 
+    /// Also joins each read of binary data to the next of those `kept`, unless it was `answered`.
+    pub fn join_unanswered(&mut self, kept: &[usize], answered: &BTreeSet<usize>) {
+        let goes_on = |at: &usize, next: &usize| self.runs_on(*at, *next) && !answered.contains(at);
+        let is_binary = |at: &usize| self.input(*at).is_some_and(|it| !is_text(it));
+        let requests = kept.chunk_by(goes_on).filter(|it| it.iter().any(is_binary));
+        for request in Vec::from_iter(requests) {
+            request.iter().for_each(|at| self.sends[*at] = self.sends[request[0]]);
+        }
+    }
+
     /// Also returns the position in the recording of each event, or of its last part.
     pub fn transcript(&self, kept: &[usize]) -> (Transcript, Kept) {
+        self.transcript_with(kept, &BTreeMap::new())
+    }
+
+    /// The same, with `other` contents for some events.
+    pub fn transcript_with(
+        &self,
+        kept: &[usize],
+        other: &BTreeMap<usize, Bytes>,
+    ) -> (Transcript, Kept) {
         let (mut events, mut positions) = (Vec::new(), Vec::new());
         let is_one = |one: &usize, next: &usize| self.sends[*one] == self.sends[*next];
         let mut cuts = 0..if self.is_ticking { TICKING_PAUSES_MAX } else { 0 };
@@ -165,14 +198,19 @@ impl Draft {
                     events.extend(vec![Event::Pause { ns: ns.div_ceil(steps as u64) }; steps]);
                 }
                 Event::Data { connection, .. } if parts.len() > 1 => {
-                    let reads =
-                        Vec::from_iter(parts.iter().filter_map(|at| Some(&self.input(*at)?[..])));
+                    let reads = Vec::from_iter(
+                        parts.iter().filter_map(|at| Some(&other.get(at).or(self.input(*at))?[..])),
+                    );
                     events.push(Event::Data {
                         connection: *connection,
                         bytes: reads.concat().into(),
                     });
                 }
-                event => events.push(event.clone()),
+                event => {
+                    let mut event = event.clone();
+                    other.get(&last).inspect(|it| set_contents(&mut event, (*it).clone()));
+                    events.push(event);
+                }
             }
             positions.resize(events.len(), last);
         }
@@ -206,6 +244,14 @@ impl Draft {
         }
         order.sort_unstable();
         order.into_iter().map(|(_, at)| at).collect()
+    }
+}
+
+fn set_contents(event: &mut Event, contents: Bytes) {
+    if let Event::Data { bytes, .. } | Event::Datagram { bytes, .. } | Event::Random { bytes } =
+        event
+    {
+        *bytes = contents;
     }
 }
 

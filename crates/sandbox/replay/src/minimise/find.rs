@@ -6,12 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_native::Clock;
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Manner, Owner};
-use super::{GaveUp, Search, Trial};
+use super::replays::{Outcome, Shown};
+use super::{GaveUp, Search};
 
 /// A client with more events than this is replayed whole only if the fault does not come otherwise.
 const QUIET_EVENTS_MAX: usize = 32;
 /// How many of a long connection's last events are tried. Most are whole numbers of requests of up to four reads.
 const TAILS: [usize; 7] = [1, 2, 3, 12, 60, 420, 2520];
+/// A connection with more events than this is too slow to replay whole on a guess.
+const BURST_EVENTS_MAX: usize = 1024;
 /// How many events at either end of a connection are likeliest to matter, as a login and an attack do.
 const END_EVENTS: usize = 12;
 /// How many clients are replayed together while the search goes back through the recording.
@@ -55,7 +58,7 @@ fn first_found<T>(
     choices.into_iter().find_map(|it| try_one(it).transpose()).transpose()
 }
 
-impl Search<'_, '_> {
+impl Search<'_> {
     pub(super) fn find(&mut self, clock: Clock, reach: Reach) -> Found {
         // If the thread was serving one client, a busy one that sent the last event is probably a bystander.
         let Draft { suspects, by_owner, .. } = &self.draft;
@@ -95,7 +98,13 @@ impl Search<'_, '_> {
         let tails = TAILS.into_iter().filter(is_worth_trying);
         let parts =
             tails.flat_map(|tail| [0, END_EVENTS].map(|it| ends(&events, opening + it, tail)));
-        first_found(parts.chain([events.clone()]), |kept| self.find_manner(kept))
+        let mut choices = Vec::from_iter(parts.chain([events.clone()]));
+        // Reads with no pause between them are probably one request, which the server took in small pieces.
+        let is_one_burst = events[opening..].windows(2).all(|it| self.draft.runs_on(it[0], it[1]));
+        if is_one_burst && events.len() <= BURST_EVENTS_MAX {
+            choices.rotate_right(1);
+        }
+        first_found(choices, |kept| self.find_manner(kept))
     }
 
     /// A session may need each connection that it has asked for, as for FTP transfers. Earlier clients, or the time
@@ -147,9 +156,9 @@ impl Search<'_, '_> {
         let mut lengths = BTreeSet::new();
         for manner in manners {
             self.draft.set_manner(manner);
-            let (transcript, positions) = self.draft.transcript(&kept);
-            if lengths.insert(positions.len())
-                && let Trial::Reproduced(last) = self.play(&transcript, &positions)?
+            let trial = self.trial(&kept);
+            if lengths.insert(trial.positions.len())
+                && let Outcome::Reproduced(Shown { last, .. }) = self.play(&trial)?
             {
                 kept.retain(|at| *at <= last);
                 if matches!(manner, Manner::FullReadsJoined | Manner::Joined) {
@@ -166,7 +175,7 @@ impl Search<'_, '_> {
     fn part_requests(&mut self, kept: &[usize], manner: Manner) -> Result<(), GaveUp> {
         self.draft.set_manner(Manner::AsRead);
         if kept.len() <= PARTED_EVENTS_MAX && self.reproduces(kept)? {
-            self.draft.set_manner_between(manner, &self.answered);
+            self.draft.set_manner_between(manner, &self.shown.answered);
             if self.reproduces(kept)? {
                 return Ok(());
             }
@@ -249,16 +258,16 @@ impl Search<'_, '_> {
             kept.sort_unstable();
             // Without its last event, the recording cannot be expected to fault.
             let is_last = |at| Some(&at) == kept.last();
-            match self.trial(&kept)? {
-                Trial::Reproduced(last) => {
+            match self.play(&self.trial(&kept))? {
+                Outcome::Reproduced(Shown { last, .. }) => {
                     kept.retain(|at| *at <= last);
                     return Ok(Some(kept));
                 }
-                Trial::StoppedBy(at) if !is_last(at) => _ = left_out.insert(at),
-                Trial::ExhaustedAt(at) if !is_last(at) && costly.next().is_some() => {
+                Outcome::StoppedBy(at) if !is_last(at) => _ = left_out.insert(at),
+                Outcome::ExhaustedAt(at) if !is_last(at) && costly.next().is_some() => {
                     left_out.insert(at);
                 }
-                Trial::ExhaustedAt(_) if costly.is_empty() => return Ok(None),
+                Outcome::ExhaustedAt(_) if costly.is_empty() => return Ok(None),
                 _ => {
                     let found = if count <= FEW_CLIENTS { self.find_manner(kept)? } else { None };
                     if found.is_some() || count == clients.len() {

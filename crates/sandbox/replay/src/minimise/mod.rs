@@ -4,29 +4,32 @@
 //! may be a victim's or a proxy's. So a read stays only if a replay without it has failed to fault, or if it gives
 //! away nothing more: it equals such a read, or has been overwritten. The same then goes for each word and byte.
 
-mod ahead;
+mod binary;
+mod bulk;
 mod draft;
 mod find;
-mod forms;
 mod mask;
 mod overwrite;
+mod pieces;
 mod random;
-mod sweep;
+mod replays;
+mod rounds;
+mod text;
 mod thin;
 
-use std::collections::{BTreeSet, HashSet};
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Instant;
 
-use cordon_native::{Abstention, BugName, Class, Clock, Event, Fault, Transcript, Verdict};
+use cordon_native::{BugName, Class, Clock, Event, Fault, Transcript};
 
 use crate::Sandbox;
-use crate::sandbox::{Ending, Played, Progress, TrialKey};
-use ahead::Replays;
+use crate::sandbox::Ending;
 use draft::Draft;
 use find::Reach;
-
-/// The most processor time for one replay.
-const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
+use overwrite::{Patch, Refused};
+use replays::{IsWanted, Outcome, Replays, Shown, Trial};
+use rounds::Version;
+use thin::OVERWRITING_TIME;
 
 /// Whose events a search may keep.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,30 +42,25 @@ pub enum Clients {
 /// The time or the replays have run out, or the sandbox cannot run.
 struct GaveUp;
 
-enum Trial {
-    /// The fault came, by the time that the server had been given this event.
-    Reproduced(usize),
-    /// This event stopped the server in some other way.
-    StoppedBy(usize),
-    /// The budget ran out at this event, which may be no costlier than the others.
-    ExhaustedAt(usize),
-    Failed,
-}
-
-struct Search<'scope, 'a> {
-    replays: Replays<'scope, 'a>,
+struct Search<'a> {
+    replays: &'a Replays<'a>,
     draft: Draft,
     deadline: Instant,
-    replays_left: usize,
+    /// The trials that are left, during a step that the search can do without.
+    optional_trials: Option<usize>,
+    /// How a trial ends if no part will stay on its word.
     ending: Ending,
-    /// The positions of the events that the server answered in the latest replay that had the fault.
-    answered: BTreeSet<usize>,
-    /// How far outside its object the fault reached in that replay.
-    overrun_bytes: u64,
+    /// What the latest replay that had the fault has shown.
+    shown: Shown,
     /// The positions of the reads that have been overwritten.
     masked: BTreeSet<usize>,
-    /// What was tried while thinning, and lacks the fault.
-    failures: HashSet<TrialKey>,
+    /// The made-up words that are in the draft.
+    stand_ins: HashSet<Vec<u8>>,
+    refused: Vec<Refused>,
+    /// The patches that were not tried, because they are inside a request that is all needed.
+    untried: Vec<Patch>,
+    /// How many times some parts have been dropped or overwritten.
+    changes: u64,
 }
 
 /// Returns `None` if the fault does not come again, or if the deadline passes while the transcript may still hold a
@@ -75,23 +73,36 @@ pub fn minimise(
     deadline: Instant,
 ) -> Option<Transcript> {
     let is_wanted = |fault: &Fault| fault.name == name && !fault.far && !fault.is_short_read();
+    // One use after free may trip a dozen faults, and the next attack's report would wait for all their searches. An
+    // overrun has its own, since its evidence must reach as far as the attack did.
+    let may_share = clients == Clients::Last && name.class != Class::Bounds;
+    if let Some(evidence) = may_share.then(|| sandbox.trials().evidence_with(is_wanted)).flatten() {
+        return Some(evidence);
+    }
     minimise_for(sandbox, recording, &is_wanted, clients, deadline)
+        .inspect(|it| sandbox.trials().keep_evidence(name, it))
 }
 
 pub(crate) fn minimise_for(
     sandbox: &Sandbox,
     recording: &Transcript,
-    is_wanted: &dyn Fn(&Fault) -> bool,
+    is_wanted: IsWanted,
     clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
-    std::thread::scope(|scope| {
-        search(Replays::new(sandbox, is_wanted, scope), recording, clients, deadline)
-    })
+    let replays = Replays::new(sandbox, is_wanted);
+    let evidence = search(&replays, recording, clients, deadline)?;
+    let later = deadline + OVERWRITING_TIME;
+    if replays.confirms(&evidence, later).ok()? {
+        return Some(evidence);
+    }
+    drop(replays);
+    let deadline = if clients == Clients::Last { deadline } else { later };
+    search(&Replays::new(sandbox, is_wanted), recording, clients, deadline)
 }
 
 fn search(
-    replays: Replays,
+    replays: &Replays,
     recording: &Transcript,
     clients: Clients,
     deadline: Instant,
@@ -104,18 +115,21 @@ fn search(
     let search = |left_out: &[u8]| {
         let mut events = recording.events.clone();
         events.retain(|event| event.note_kind().is_none_or(|it| !left_out.contains(&it)));
-        let (answered, overrun_bytes, masked, failures) = Default::default();
-        let (draft, replays_left) = (Draft::of_recording(&events), usize::MAX);
+        let (optional_trials, shown, masked, stand_ins, refused, untried, changes) =
+            Default::default();
+        let (draft, ending) = (Draft::of_recording(&events), Ending::Usual);
         Search {
             replays,
             draft,
             deadline,
-            replays_left,
-            ending: Ending::Usual,
-            answered,
-            overrun_bytes,
+            optional_trials,
+            ending,
+            shown,
             masked,
-            failures,
+            stand_ins,
+            refused,
+            untried,
+            changes,
         }
     };
     let mut searches =
@@ -138,64 +152,26 @@ pub fn last_client(recording: &Transcript) -> Transcript {
     Transcript { clock: Clock::default(), ..draft.transcript(&kept).0 }
 }
 
-impl Search<'_, '_> {
-    fn trial(&mut self, kept: &[usize]) -> Result<Trial, GaveUp> {
-        let (transcript, positions) = self.draft.transcript(kept);
-        self.play(&transcript, &positions)
+impl Search<'_> {
+    fn trial_of(&self, version: &Version, ending: Ending) -> Trial {
+        let (transcript, positions) = self.draft.transcript_with(&version.kept, &version.reads);
+        Trial { transcript, positions, ending }
+    }
+
+    fn trial(&self, kept: &[usize]) -> Trial {
+        self.trial_of(&Version { kept: kept.into(), reads: BTreeMap::new() }, self.ending)
+    }
+
+    fn play(&mut self, trial: &Trial) -> Result<Outcome, GaveUp> {
+        let outcome = self.replays.play(trial, self.deadline)?;
+        if let Outcome::Reproduced(shown) = &outcome {
+            self.shown = shown.clone();
+        }
+        Ok(outcome)
     }
 
     fn reproduces(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
-        let (transcript, positions) = self.draft.transcript(kept);
-        let key = TrialKey::new(&transcript, self.ending);
-        if kept.is_empty() || self.failures.contains(&key) {
-            return Ok(false);
-        }
-        self.spend_replay()?;
-        let played = self.replays.recall(&transcript, self.ending);
-        let reproduces = matches!(self.judge(played, &positions)?, Trial::Reproduced(_));
-        self.failures.extend((!reproduces).then_some(key));
-        Ok(reproduces)
-    }
-
-    fn play(&mut self, transcript: &Transcript, positions: &[usize]) -> Result<Trial, GaveUp> {
-        let cpu = self.spend_replay()?;
-        let played = self.replays.play(transcript, self.ending, cpu);
-        self.judge(played, positions)
-    }
-
-    /// The processor time for the next replay.
-    fn allowance(&self) -> Result<Duration, GaveUp> {
-        let left = self.deadline.checked_duration_since(Instant::now());
-        Ok(left.filter(|_| self.replays_left > 0).ok_or(GaveUp)?.min(REPLAY_PROCESSOR_MAX))
-    }
-
-    fn spend_replay(&mut self) -> Result<Duration, GaveUp> {
-        let cpu = self.allowance();
-        self.replays_left = self.replays_left.saturating_sub(1);
-        cpu
-    }
-
-    fn judge(&mut self, played: Played, positions: &[usize]) -> Result<Trial, GaveUp> {
-        let Played { verdict, progress: Progress { played, answered, .. }, cpu, .. } = played;
-        let is_wanted = self.replays.is_wanted;
-        let last = positions.iter().take(played).max().copied();
-        Ok(match verdict {
-            Verdict::Faulted(faults) if faults.iter().any(is_wanted) => {
-                self.answered = answered.into_iter().map(|nth| positions[nth]).collect();
-                let overruns = faults.iter().filter(|it| it.name.class == Class::Bounds);
-                let extents = overruns.filter(|it| is_wanted(it)).map(|it| it.extent);
-                self.overrun_bytes = extents.max().unwrap_or(0);
-                Trial::Reproduced(last.unwrap_or(usize::MAX))
-            }
-            Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),
-            // A replay that was cut short does not show that what it lacked is needed.
-            Verdict::Abstained(Abstention::OverBudget) if cpu < REPLAY_PROCESSOR_MAX => {
-                return Err(GaveUp);
-            }
-            Verdict::Abstained(Abstention::OverBudget) => {
-                last.map_or(Trial::Failed, Trial::ExhaustedAt)
-            }
-            _ => last.map_or(Trial::Failed, Trial::StoppedBy),
-        })
+        let shown = self.replays.recall(&self.trial(kept), self.deadline)?;
+        Ok(shown.map(|it| self.shown = it).is_some())
     }
 }

@@ -2,7 +2,7 @@
 
 use cordon_native::Event;
 
-use super::overwrite::{Limit, Patch};
+use super::overwrite::Patch;
 use super::{GaveUp, Search};
 
 /// They are tried in blocks of this size, since a fault that needs one byte of a token needs them all.
@@ -18,12 +18,12 @@ fn blocks(at: usize, bytes: &[u8]) -> Vec<Patch> {
         .collect()
 }
 
-impl Search<'_, '_> {
+impl Search<'_> {
     pub(super) fn overwrite_random_bytes(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         let patches = kept.iter().flat_map(|at| match &self.draft.events[*at] {
             event @ Event::Random { bytes } if event.note_kind().is_none() => blocks(*at, bytes),
             _ => Vec::new(),
         });
-        self.patch(kept, &Vec::from_iter(patches), Limit::Shared).map(drop)
+        self.patch(kept, &Vec::from_iter(patches))
     }
 }

@@ -8,16 +8,19 @@ use cordon_native::{Event, Transcript};
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
-use super::sweep::sweep;
-use super::{Clients, GaveUp, Search, Trial};
+use super::pieces::length_in;
+use super::rounds::{Group, Parts, ROUND_GROUPS, Version, even_groups};
+use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
 
 /// The replays for a step that the search can do without.
 const OPTIONAL_REPLAYS_MAX: usize = 64;
+/// Joining fewer reads than this would not pay for its trial.
+const JOINED_READS_MIN: usize = 4;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
-const OVERWRITING_TIME: Duration = Duration::from_secs(60);
+pub(super) const OVERWRITING_TIME: Duration = Duration::from_secs(60);
 /// The next report waits for a search among [`Clients::Last`], so that gets only one such share of the time that is left.
 const HASTY_OVERWRITING_SHARES: u32 = 10;
 
@@ -26,13 +29,42 @@ fn without(kept: &[usize], events: &[usize]) -> Kept {
     kept.iter().copied().filter(|it| !gone.contains(it)).collect()
 }
 
-impl Search<'_, '_> {
+/// Says whether a line can go only with the next. It is given those two, and the one after them.
+type GoesOn = fn([Option<&[u8]>; 3]) -> bool;
+
+/// An empty line ends a request of HTTP's.
+fn is_in_paragraph([line, ..]: [Option<&[u8]>; 3]) -> bool {
+    line != Some(b"")
+}
+
+/// A line that gives the next one's length goes with it, and with the one before if it says nothing else.
+fn is_in_record([line, next, third]: [Option<&[u8]>; 3]) -> bool {
+    let gives_length = |it: Option<&[u8]>, next| {
+        it.zip(next).is_some_and(|(it, next)| length_in(it, next).is_some())
+    };
+    gives_length(line, next)
+        || (gives_length(next, third) && next.is_some_and(|it| !it.contains(&b' ')))
+}
+
+/// Gathers the lines of each read that has several parts.
+fn gather_lines(draft: &Draft, kept: &[usize], goes_on: GoesOn) -> Vec<Kept> {
+    let reads = kept.chunk_by(|at, next| draft.sends[*at] == draft.sends[*next]);
+    let parts = reads.map(|read| {
+        let line = |nth: usize| draft.input(*read.get(nth)?)?.strip_suffix(b"\r\n");
+        let mut ends = (0..).map(|nth| !goes_on([nth, nth + 1, nth + 2].map(line)));
+        Vec::from_iter(read.split_inclusive(|_| ends.next() == Some(true)).map(<[_]>::to_vec))
+    });
+    parts.filter(|it| it.len() > 1).flatten().collect()
+}
+
+impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept, clients: Clients) -> Result<Transcript, GaveUp> {
         self.drop_parts(&mut kept, Self::clients)?;
         let clock = std::mem::take(&mut self.draft.clock);
         if clock != self.draft.clock && !self.reproduces(&kept)? {
             self.draft.clock = clock;
         }
+        self.join_reads(&kept)?;
         for step in [Self::overwrite_words, Self::mask] {
             if self.has_many_secrets(&kept) {
                 self.optionally(|search| step(search, &kept));
@@ -63,11 +95,23 @@ impl Search<'_, '_> {
         };
         self.hasten(&kept)?;
         let needed = self.without_spare_lines(&kept);
-        let kept = Vec::from_iter(0..needed.events.len());
-        self.overwrite(needed, left)?;
-        self.overwrite_checked_forms(&kept)?;
-        self.overwrite_random_bytes(&kept)?;
-        Ok(self.draft.transcript(&kept).0)
+        self.overwrite(needed)
+    }
+
+    /// A server may take a request in dozens of reads, and a replay waits for it after each. So those that drew no
+    /// answer are played as one, if the fault allows. Each can still be dropped by itself.
+    fn join_reads(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let (sends, before) = (self.draft.sends.clone(), self.trial(kept).positions.len());
+        let shown = self.shown.clone();
+        self.draft.join_unanswered(kept, &shown.answered);
+        let saves_enough = self.trial(kept).positions.len() + JOINED_READS_MIN <= before;
+        if !(saves_enough
+            && self.reproduces(kept)?
+            && self.shown.overrun_bytes >= shown.overrun_bytes)
+        {
+            (self.draft.sends, self.shown) = (sends, shown);
+        }
+        Ok(())
     }
 
     /// Most of the remaining replays lack the fault. If that comes before the clients leave, they need not wait for it.
@@ -76,20 +120,19 @@ impl Search<'_, '_> {
         if self.has_several_senders(kept) {
             return Ok(());
         }
-        let overrun_bytes = self.overrun_bytes;
+        let before = self.shown.clone();
         self.ending = Ending::Abrupt;
-        let trial = self.trial(kept);
-        if !matches!(trial, Ok(Trial::Reproduced(_))) || self.overrun_bytes < overrun_bytes {
-            (self.ending, self.overrun_bytes) = (Ending::Usual, overrun_bytes);
+        if !self.reproduces(kept)? || self.shown.overrun_bytes < before.overrun_bytes {
+            (self.ending, self.shown) = (Ending::Usual, before);
         }
-        trial.map(drop)
+        Ok(())
     }
 
     /// Runs a step that leaves a transcript with the fault wherever it stops.
-    fn optionally(&mut self, step: impl FnOnce(&mut Self) -> Result<(), GaveUp>) {
-        self.replays_left = OPTIONAL_REPLAYS_MAX;
+    pub(super) fn optionally(&mut self, step: impl FnOnce(&mut Self) -> Result<(), GaveUp>) {
+        self.optional_trials = Some(OPTIONAL_REPLAYS_MAX);
         _ = step(self);
-        self.replays_left = usize::MAX;
+        self.optional_trials = None;
     }
 
     fn drop_parts(
@@ -98,14 +141,16 @@ impl Search<'_, '_> {
         divide: impl Fn(&Self, &[usize]) -> Vec<Kept>,
     ) -> Result<(), GaveUp> {
         let parts = divide(self, kept);
-        sweep(&parts, &self.secrets(&parts), |offer| {
-            if self.allowance().is_ok() {
-                self.replays.look_ahead(offer, |taken, run| {
-                    (self.draft.transcript(&without(kept, &[taken, run].concat())).0, self.ending)
-                });
-            }
-            self.try_without(kept, &offer.run())
-        })
+        let spare = |_: &Draft, version: &mut Version, groups: &[Group]| {
+            let events = groups.iter().flat_map(|it| parts[it.clone()].concat());
+            version.kept = without(&version.kept, &Vec::from_iter(events));
+        };
+        // Most faults need only the last part.
+        let first = match parts.len() {
+            count @ ..=ROUND_GROUPS => even_groups(count),
+            count => vec![0..count - 1, count - 1..count],
+        };
+        self.rounds(first, kept, Parts::Events(&self.secrets(&parts)), &spare).map(drop)
     }
 
     fn secrets(&self, parts: &[Kept]) -> Vec<Vec<Bytes>> {
@@ -147,7 +192,7 @@ impl Search<'_, '_> {
         let goes_on = |at: &usize, next: &usize| {
             self.draft.owners[*next].is_back_end()
                 || matches!(self.draft.events[*next], Event::Random { .. })
-                || (self.draft.runs_on(*at, *next) && !self.answered.contains(at))
+                || (self.draft.runs_on(*at, *next) && !self.shown.answered.contains(at))
         };
         self.single_events(kept).concat().chunk_by(goes_on).map(<[_]>::to_vec).collect()
     }
@@ -209,18 +254,15 @@ impl Search<'_, '_> {
 
     fn mask(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         let (positions, reads): (Vec<_>, Vec<_>) = self.unmasked_reads(kept).unzip();
-        let others = BTreeMap::from_iter(positions.iter().copied().zip(stand_ins(&reads)));
         // The last read is the attack's. Headers come first, so padding is likelier at the end.
-        let parts = Vec::from_iter(positions.iter().rev().skip(1).map(|at| vec![*at]));
-        sweep(&parts, &self.secrets(&parts), |offer| {
-            self.try_with(kept, offer.run().iter().map(|at| (*at, others[at].clone())).collect())
-        })
+        let others = positions.into_iter().zip(stand_ins(&reads)).rev().skip(1);
+        self.replace_reads(kept, &Vec::from_iter(others))
     }
 
     /// One read may hold several requests, or a request with a password that the fault does not need.
     fn without_spare_lines(&mut self, kept: &[usize]) -> Transcript {
         let Transcript { clock, events } = self.draft.transcript(kept).0;
-        let (mut pieces, mut sends, mut lines) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut pieces, mut sends) = (Vec::new(), Vec::new());
         for (nth, event) in events.into_iter().enumerate() {
             match event {
                 Event::Data { connection, bytes } => {
@@ -231,16 +273,22 @@ impl Search<'_, '_> {
                 }
                 event => pieces.push(event),
             }
-            if pieces.len() > sends.len() + 1 {
-                lines.extend((sends.len()..pieces.len()).map(|at| vec![at]));
-            }
             sends.resize(pieces.len(), nth);
         }
         let mut kept = Vec::from_iter(0..pieces.len());
         self.draft = Draft::new(pieces);
         (self.draft.clock, self.draft.sends) = (clock, sends);
         self.masked.clear();
-        self.optionally(|search| search.drop_parts(&mut kept, |_, _| lines.clone()));
+        let divide =
+            |goes_on| move |it: &Self, kept: &[usize]| gather_lines(&it.draft, kept, goes_on);
+        self.optionally(|search| search.drop_parts(&mut kept, divide(is_in_paragraph as GoesOn)));
+        self.optionally(|search| {
+            let mut before = usize::MAX;
+            while kept.len() < std::mem::replace(&mut before, kept.len()) {
+                search.drop_parts(&mut kept, divide(is_in_record))?;
+            }
+            Ok(())
+        });
         self.draft.transcript(&kept).0
     }
 }

@@ -12,6 +12,8 @@ use super::watch::Stop;
 /// The most threads and processes that a replay may have at once, and may make in all.
 const THREADS_MAX: usize = 256;
 const CLONES_MAX: u32 = 4096;
+/// To count the threads costs more than to make one, so a replay may make this many in any case.
+const UNCOUNTED_CLONES: u32 = 16;
 /// The most files that a replay may make.
 const FILES_MAX: u32 = 1024;
 
@@ -21,11 +23,18 @@ pub struct Consent {
     pub signalled: BTreeSet<i32>,
     pub clones: u32,
     files: u32,
+    /// How many more processes a rewinder's trial may have, itself included. It has no way to take back what others do.
+    processes_left: Option<u32>,
 }
 
 impl Consent {
     pub fn new(listener: OwnedFd) -> Self {
-        Self { listener, signalled: BTreeSet::new(), clones: 0, files: 0 }
+        Self { listener, signalled: BTreeSet::new(), clones: 0, files: 0, processes_left: None }
+    }
+
+    /// Starts to count afresh, for a rewinder's next trial.
+    pub fn for_one_trial(self) -> Self {
+        Self { processes_left: Some(1), ..Self::new(self.listener) }
     }
 
     /// Answers one call. The listener must be readable.
@@ -53,9 +62,16 @@ impl Consent {
         let (call, arguments) = (libc::c_long::from(notice.data.nr), notice.data.args);
         let is_over = match call {
             libc::SYS_clone => {
+                if let Some(left) = &mut self.processes_left
+                    && arguments[0] & libc::CLONE_THREAD as u64 == 0
+                {
+                    *left = left.checked_sub(1).ok_or(std::io::Error::other("it forks"))?;
+                }
                 tasks.expect_more();
                 self.clones += 1;
-                self.clones > CLONES_MAX || tasks.thread_count() >= THREADS_MAX
+                let is_crowded =
+                    self.clones > UNCOUNTED_CLONES && tasks.thread_count() >= THREADS_MAX;
+                self.clones > CLONES_MAX || is_crowded
             }
             libc::SYS_memfd_create => {
                 self.files += 1;

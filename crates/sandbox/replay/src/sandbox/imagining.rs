@@ -13,6 +13,7 @@ use cordon_native::{BugName, Class, Event, Transcript};
 use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, names_a_thread, of_kind};
 use super::player::{Ending, lingering};
 use super::renaming::{MADE_UP, renamings};
+use super::rewinding::Rewinders;
 use super::snapshot::Conditions;
 use super::watch::Passes;
 use super::{Outcome, Sandbox, Snapshot};
@@ -38,6 +39,7 @@ pub(super) struct Inquiry<'a> {
     pub ending: Ending,
     pub cpu: Duration,
     pub passes: Option<Passes>,
+    pub rewinders: Option<&'a Rewinders>,
 }
 
 impl Inquiry<'_> {
@@ -254,7 +256,8 @@ impl Inquiry<'_> {
         transcript: &Transcript,
         imagined: &[&str],
     ) -> io::Result<Outcome> {
-        snapshot.replay_with(transcript, self.ending, self.cpu, self.passes.clone(), imagined)
+        let passes = self.passes.clone();
+        snapshot.replay_with(transcript, self.ending, self.cpu, passes, imagined, self.rewinders)
     }
 
     fn names(&self, outcome: &Outcome) -> Vec<BugName> {

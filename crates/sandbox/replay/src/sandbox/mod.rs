@@ -23,6 +23,7 @@ mod ranges;
 mod readings;
 mod renaming;
 mod requests;
+mod rewinding;
 mod routing;
 mod snapshot;
 mod start_up;
@@ -54,8 +55,9 @@ use lifts::{Lifts, play_past};
 pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
-pub(crate) use snapshot::{Conditions, Outcome, Snapshot};
-pub(crate) use trials::{Played, Slot, TrialKey, Trials};
+pub(crate) use rewinding::Rewinders;
+pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
+pub(crate) use trials::{Played, TrialKey, Trials};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
 pub use wire::Unknown;
@@ -184,9 +186,11 @@ impl Sandbox {
         self.0.lifts.get().is_some()
     }
 
-    /// How many replays the running server has been forked for. Unlike time, that is a cost which load does not change.
-    pub fn forks(&self) -> u64 {
-        self.0.state().snapshot.as_ref().map_or(0, |it| it.forks.load(Ordering::Relaxed))
+    /// How many forks the running server has had, and how many trials have been played with none. Unlike time, those
+    /// are costs that load does not change.
+    pub fn forks_and_rewound(&self) -> [u64; 2] {
+        let count = |it: &Snapshot| [&it.forks, &it.rewound].map(|it| it.load(Ordering::Relaxed));
+        self.0.state().snapshot.as_deref().map(count).unwrap_or_default()
     }
 
     /// How many times the names have changed.
@@ -216,7 +220,7 @@ impl Sandbox {
             Verdict::Clean | Verdict::Abstained(_) => false,
         };
         let ask = |it: &Inquiry| it.outcome_unless(has_claimed);
-        self.judge_if_any(self.inquire(transcript, Ending::Usual, cpu, ask))
+        self.judge_if_any(self.inquire(transcript, Ending::Usual, cpu, None, ask))
     }
 
     /// Like [`Sandbox::judge`], with every faulting write going ahead. The later faults may be the doing of the earlier.
@@ -235,15 +239,29 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
+        rewinders: Option<&Rewinders>,
     ) -> (Verdict, Progress) {
         // A verdict has far accesses alone only if its replay is finished.
         let is_enough = |it: &Outcome| !it.heard.faults.iter().any(|fault| fault.far);
         let ask = |it: &Inquiry| it.outcome_unless(|it| ending == Ending::Abrupt || is_enough(it));
-        let Some(outcome) = self.inquire(transcript, ending, cpu, ask) else {
+        let Some(outcome) = self.inquire(transcript, ending, cpu, rewinders, ask) else {
             return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
         (judge(&self.0.bundle, &outcome).verdict, Progress { played, ..outcome.progress })
+    }
+
+    /// Keeps this many replays forked in advance while a search takes them, so that each round starts at once.
+    pub(crate) fn keep_forks_ready(&self, count: usize) {
+        let snapshot = self.0.state().snapshot.clone();
+        // If this fails, so will the next replay, which then starts the server again.
+        _ = snapshot.map(|it| it.keep_ready(count));
+    }
+
+    /// Returns `None` unless the server is running, and its build's library can rewind.
+    pub(crate) fn rewinders(&self, count: usize) -> Option<Rewinders> {
+        let snapshot = self.0.state().snapshot.clone().filter(|it| it.can_rewind);
+        snapshot.map(|it| Rewinders::new(it, count))
     }
 
     pub(crate) fn trials(&self) -> &Trials {
@@ -256,7 +274,7 @@ impl Sandbox {
     }
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        self.inquire(transcript, Ending::Usual, cpu, |it| it.outcome())
+        self.inquire(transcript, Ending::Usual, cpu, None, |it| it.outcome())
     }
 
     fn inquire(
@@ -264,11 +282,21 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
+        rewinders: Option<&Rewinders>,
         ask: impl Fn(&Inquiry) -> std::io::Result<Outcome>,
     ) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
-            let play =
-                |passes| ask(&Inquiry { sandbox: self, snapshot, transcript, ending, cpu, passes });
+            let play = |passes| {
+                ask(&Inquiry {
+                    sandbox: self,
+                    snapshot,
+                    transcript,
+                    ending,
+                    cpu,
+                    passes,
+                    rewinders,
+                })
+            };
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
         self.0.with_snapshot(replay).ok()
@@ -277,7 +305,8 @@ impl Sandbox {
     fn outcome_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
             let (ending, passes) = (Ending::Usual, Some(Arc::new(|_: &Fault| true) as _));
-            Inquiry { sandbox: self, snapshot, transcript, ending, cpu, passes }.outcome()
+            Inquiry { sandbox: self, snapshot, transcript, ending, cpu, passes, rewinders: None }
+                .outcome()
         };
         self.0.with_snapshot(replay).ok()
     }

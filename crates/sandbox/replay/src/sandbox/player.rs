@@ -49,8 +49,6 @@ pub struct Progress {
     pub played: usize,
     /// The position of each event that drew a reply, or left a thread asleep in the middle of its work.
     pub answered: Vec<usize>,
-    /// Whether the server asked for a new thread or process.
-    pub has_cloned: bool,
 }
 
 /// What follows a transcript's last event.

@@ -177,8 +177,9 @@ impl Sandbox {
             Some(_) => Judged::abstained(Abstention::Inconclusive),
             None => judge(bundle, outcome),
         };
-        let replay =
-            |it: &Transcript| self.inquire(it, Ending::Usual, cpu, |it| it.outcome_for_guard());
+        let replay = |it: &Transcript| {
+            self.inquire(it, Ending::Usual, cpu, None, |it| it.outcome_for_guard())
+        };
         self.judge_readings(request, replay, judge, |it| !self.is_lifted(it))
     }
 

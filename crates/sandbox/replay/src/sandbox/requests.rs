@@ -101,12 +101,12 @@ impl Default for Reuse {
 
 impl Snapshot {
     pub fn request(&self, request: Request) -> io::Result<Outcome> {
-        self.in_fork(request.processor, |watch, _| self.play_out(watch, request))
+        self.in_fork(request.processor, None, |watch, _| self.play_out(watch, request))
     }
 
     /// The same, where `passes` decides which faulting writes go ahead.
     pub fn request_past(&self, request: Request, passes: &Passes) -> io::Result<Outcome> {
-        self.in_fork(request.processor, |watch, _| {
+        self.in_fork(request.processor, None, |watch, _| {
             watch.passes = Some(passes.clone());
             self.play_out(watch, Request { mode: Mode::PastWrites, ..request })
         })

@@ -1,11 +1,11 @@
 //! A server that was stopped as it waited for its first client, and the replays that are forked from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use cordon_native::{BugName, Fault, Transcript};
@@ -17,6 +17,7 @@ use super::jail::{Jail, Namespaces};
 use super::lacks::{KnownFolders, Lacks, MEMORY};
 use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
+use super::rewinding::Rewinders;
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
 use super::tls::Manner;
@@ -31,6 +32,13 @@ const START_UP_MEMORY_BYTES: u64 = 4 << 30;
 const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
 /// The most repetitions that a replay can ask for.
 const OTHER_WAYS_MAX: u64 = 8;
+
+static SHORTAGES: AtomicU64 = AtomicU64::new(0);
+
+/// How many replays have failed because of this host, as for want of threads or descriptors. All of them share those.
+pub fn shortages() -> u64 {
+    SHORTAGES.load(Ordering::Relaxed)
+}
 
 /// How a start-up is to differ from the usual one.
 #[derive(Clone, Copy)]
@@ -82,9 +90,10 @@ pub(super) struct Fork {
 /// The fields are dropped in order, so the channel closes before the keeper is awaited.
 pub struct Snapshot {
     channel: Channel,
-    /// The next replay may be forked in advance, so that its caller need not wait for that.
-    spare: Mutex<Option<Fork>>,
+    /// The next replays may be forked in advance, so that their callers need not wait for that.
+    spares: Mutex<VecDeque<Fork>>,
     pub(super) forks: AtomicU64,
+    pub(super) rewound: AtomicU64,
     /// The lowest niceness that any caller has had.
     niceness: AtomicI32,
     pub(super) reuse: Mutex<Reuse>,
@@ -101,6 +110,7 @@ pub struct Snapshot {
     /// Whether the build's library knows the rules that make a full machine. An older one ignores them.
     pub has_full_machine: bool,
     has_real_tls: bool,
+    pub(super) can_rewind: bool,
     pub unknown_paths: BTreeSet<String>,
     pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
@@ -187,10 +197,11 @@ impl Snapshot {
                 tasks.usage(0).resident_bytes
             }),
             channel: watch.channel,
-            spare: Mutex::new(None),
+            spares: Mutex::default(),
             reuse: Mutex::default(),
             niceness: AtomicI32::new(i32::MAX),
             forks: AtomicU64::new(0),
+            rewound: AtomicU64::new(0),
             listening_ns: early.listening_ns,
             left_out,
             start_up_faults: watch.heard.faults,
@@ -198,6 +209,7 @@ impl Snapshot {
             follows_unknowns: watch.heard.follows_unknowns,
             has_full_machine: watch.heard.has_full_machine,
             has_real_tls: watch.heard.has_real_tls,
+            can_rewind: watch.heard.can_rewind,
             unknown_paths: watch.heard.unknown_paths,
             known_folders: watch.known_folders,
             lacks: watch.heard.lacks,
@@ -227,19 +239,38 @@ impl Snapshot {
 
     /// Makes sure that a replay has been forked in advance. Each that is taken is replaced, until the names change.
     pub fn prepare(&self) -> io::Result<()> {
-        let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
-        if spare.is_none() {
-            *spare = Some(self.fork(Kind::Fork)?);
+        let mut spares = self.spares();
+        if spares.is_empty() {
+            spares.push_back(self.fork(Kind::Fork)?);
         }
         Ok(())
     }
 
+    /// The same for exactly this many.
+    pub fn keep_ready(&self, count: usize) -> io::Result<()> {
+        let mut spares = self.spares();
+        while spares.len() < count {
+            spares.push_back(self.fork(Kind::Fork)?);
+        }
+        spares.drain(count..).try_for_each(|it| self.end(it.id))
+    }
+
+    fn spares(&self) -> MutexGuard<'_, VecDeque<Fork>> {
+        self.spares.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Replaces the names that later replays arm.
     pub fn arm(&self, names: &[BugName]) -> io::Result<()> {
-        let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut spares = self.spares();
         self.channel.send(Kind::Arm, 0, &[World::with_names(names)?.0.as_fd()])?;
         self.retire_reusable(self.forks.load(Ordering::Relaxed))?;
-        spare.take().map_or(Ok(()), |stale| self.end(stale.id))
+        spares.drain(..).try_for_each(|stale| self.end(stale.id))
+    }
+
+    fn take_fork(&self) -> io::Result<Fork> {
+        let mut spares = self.spares();
+        spares.push_back(self.fork(Kind::Fork)?);
+        Ok(spares.pop_front().expect("one has just been added"))
     }
 
     pub(super) fn end(&self, id: u64) -> io::Result<()> {
@@ -248,7 +279,7 @@ impl Snapshot {
 
     /// An error means that the snapshot is of no more use. The transcript cannot cause one.
     pub fn replay(&self, transcript: &Transcript, processor: Duration) -> io::Result<Outcome> {
-        self.replay_with(transcript, Ending::Usual, processor, None, &[])
+        self.replay_with(transcript, Ending::Usual, processor, None, &[], None)
     }
 
     /// With `passes`, that decides which faulting writes go ahead. The server finds whatever is `imagined`.
@@ -259,9 +290,10 @@ impl Snapshot {
         processor: Duration,
         passes: Option<Passes>,
         imagined: &[&str],
+        rewinders: Option<&Rewinders>,
     ) -> io::Result<Outcome> {
         let play = |manner| {
-            self.in_fork(processor, |watch, Outcome { progress, outlook, .. }| {
+            self.in_fork(processor, rewinders, |watch, Outcome { progress, outlook, .. }| {
                 watch.peers.handshakes.manner = manner;
                 if passes.is_some() {
                     watch.passes.clone_from(&passes);
@@ -271,7 +303,10 @@ impl Snapshot {
                     watch.world.set_imagined(imagined)?;
                 }
                 let end = player::play(watch, transcript, ending, progress, outlook);
-                progress.has_cloned = watch.has_made_threads();
+                // The library of an older build does not say when the host refuses it a thread.
+                if !self.has_full_machine && watch.has_made_threads() {
+                    SHORTAGES.fetch_add(1, Ordering::Relaxed);
+                }
                 outlook.handshakes = watch.peers.handshakes;
                 watch.heard.plaintext |= outlook.handshakes.has_answer;
                 end
@@ -286,15 +321,16 @@ impl Snapshot {
     pub(super) fn in_fork(
         &self,
         processor: Duration,
+        rewinders: Option<&Rewinders>,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
-        let mut outcome = self.in_unharmed_fork(processor, &play)?;
+        let mut outcome = self.in_unharmed_fork(processor, rewinders, &play)?;
         let mut standing = Vec::from_iter(outcome.heard.faults.iter().map(|it| it.name));
         let mut ways = 1..=outcome.other_ways;
         while !standing.is_empty()
             && let Some(way) = ways.next()
         {
-            let again = self.in_unharmed_fork(processor, |watch, outcome| {
+            let again = self.in_unharmed_fork(processor, rewinders, |watch, outcome| {
                 watch.world.set(Word::Refuses, way)?;
                 play(watch, outcome)
             })?;
@@ -308,12 +344,13 @@ impl Snapshot {
     fn in_unharmed_fork(
         &self,
         processor: Duration,
+        rewinders: Option<&Rewinders>,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
-        let first = self.in_one_fork(processor, &play)?;
+        let first = self.in_one_fork(processor, rewinders, &play)?;
         let has_ended = matches!(first.stop, Some(Stop::Ended | Stop::Failed(_)));
         if has_ended && !first.heard.has_met_limit() {
-            self.in_one_fork(processor, &play)
+            self.in_one_fork(processor, rewinders, &play)
         } else {
             Ok(first)
         }
@@ -322,59 +359,76 @@ impl Snapshot {
     fn in_one_fork(
         &self,
         processor: Duration,
+        rewinders: Option<&Rewinders>,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
-        let spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner).take();
-        let Fork { id, channel, world } = match spare {
-            Some(spare) => self.prepare().map(|()| spare)?,
-            None => self.fork(Kind::Fork)?,
+        let supervise = |watch: &mut Watch| self.supervise(watch, processor, &play);
+        let rewound = |watch: &mut Watch| {
+            watch.known_folders = self.known_folders.clone();
+            self.finish_start_up(watch).and_then(|()| supervise(watch))
         };
+        if let Some(outcome) = rewinders.and_then(|it| it.play(self, rewound)) {
+            return self.files.check().map(|()| outcome);
+        }
+        let Fork { id, channel, world } = self.take_fork()?;
         let mut watch = Watch::of_fork(channel, world, budget());
         watch.harness = self.harness.clone();
         watch.known_folders = self.known_folders.clone();
-        let outcome = self.begin(&mut watch).and_then(|()| {
-            watch.allow(processor);
-            let mut outcome = Outcome {
-                has_listener: watch.peers.has_listener(),
-                refused_in_start_up: self.refused.or(watch.heard.refused.take()),
-                ..Outcome::default()
-            };
-            let stop = match play(&mut watch, &mut outcome).err() {
-                None if watch.heard.answer.is_none_or(|it| it.end == RequestEnd::Returned)
-                    && watch.has_lost_child()? =>
-                {
-                    Some(Stop::Ended)
-                }
-                Some(Stop::Ended) if !watch.heard.has_met_limit() && watch.was_killed() => {
-                    Some(io::Error::other("the replay was killed").into())
-                }
-                stop => stop,
-            };
-            Ok(Outcome {
-                stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),
-                called_for_help: watch.has_called_for_help(),
-                clock_moved: watch.world.get(Word::UptimeNs)? != self.uptime_ns,
-                other_ways: watch.world.get(Word::Doubted)?.min(OTHER_WAYS_MAX),
-                heard: std::mem::take(&mut watch.heard),
-                ..outcome
-            })
-        });
+        let outcome = self.begin(&mut watch).and_then(|()| supervise(&mut watch));
+        if !outcome.as_ref().is_ok_and(|it| !matches!(it.stop, Some(Stop::Failed(_)))) {
+            SHORTAGES.fetch_add(1, Ordering::Relaxed);
+        }
         self.end(id)?;
         self.files.check().and(outcome)
     }
 
+    fn supervise(
+        &self,
+        watch: &mut Watch,
+        processor: Duration,
+        play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
+    ) -> io::Result<Outcome> {
+        watch.allow(processor);
+        let mut outcome = Outcome {
+            has_listener: watch.peers.has_listener(),
+            refused_in_start_up: self.refused.or(watch.heard.refused.take()),
+            ..Outcome::default()
+        };
+        let stop = match play(watch, &mut outcome).err() {
+            None if watch.heard.answer.is_none_or(|it| it.end == RequestEnd::Returned)
+                && watch.has_lost_child()? =>
+            {
+                Some(Stop::Ended)
+            }
+            Some(Stop::Ended) if !watch.heard.has_met_limit() && watch.was_killed() => {
+                Some(io::Error::other("the replay was killed").into())
+            }
+            stop => stop,
+        };
+        Ok(Outcome {
+            stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),
+            called_for_help: watch.has_called_for_help(),
+            clock_moved: watch.world.get(Word::UptimeNs)? != self.uptime_ns,
+            other_ways: watch.world.get(Word::Doubted)?.min(OTHER_WAYS_MAX),
+            heard: std::mem::take(&mut watch.heard),
+            ..outcome
+        })
+    }
+
     /// Waits until a new fork can be given its input, and gives it the calling thread's priority.
     pub(super) fn begin(&self, watch: &mut Watch) -> io::Result<()> {
-        let failure =
-            |stop| io::Error::other(format!("the snapshot gave no confined replay: {stop:?}"));
         let niceness = self.keep_up_with_caller()?;
-        watch.await_ready().map_err(failure)?;
+        watch.await_ready().map_err(unready)?;
         watch.tasks.set_niceness(niceness);
+        self.finish_start_up(watch)
+    }
+
+    fn finish_start_up(&self, watch: &mut Watch) -> io::Result<()> {
         if let Some(bytes) = self.lone_bytes {
             watch.tasks.assume_alone();
             watch.budget.baseline_bytes = bytes;
         } else {
-            watch.run_until(self.listening_ns, |_| false).map_err(failure)?;
+            watch.run_until(self.listening_ns, |_| false).map_err(unready)?;
             let processes = watch.tasks.processes().len().max(1) as u64;
             watch.budget.baseline_bytes = watch.tasks.usage(0).resident_bytes / processes;
         }
@@ -388,6 +442,10 @@ impl Drop for Snapshot {
         // Closing would not do while a child that another thread is starting has a copy of the channel.
         _ = rustix::net::shutdown(&self.channel.0, rustix::net::Shutdown::Both);
     }
+}
+
+fn unready(stop: Stop) -> io::Error {
+    io::Error::other(format!("the snapshot gave no confined replay: {stop:?}"))
 }
 
 /// Neither the fork nor the rest of start-up is the input's doing, so its own budget starts later.

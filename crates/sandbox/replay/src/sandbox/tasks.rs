@@ -57,6 +57,9 @@ pub struct Tasks {
     told_of_threads: bool,
     /// The processes that another of the tree has stopped. They wait for it, as a sleeper does.
     suspended: BTreeSet<i32>,
+    /// The position of the thread that was last seen at work.
+    busy: usize,
+    root_has_ended: bool,
 }
 
 impl Tasks {
@@ -68,6 +71,8 @@ impl Tasks {
             stale: true,
             told_of_threads,
             suspended: BTreeSet::new(),
+            busy: 0,
+            root_has_ended: false,
         }
     }
 
@@ -138,6 +143,10 @@ impl Tasks {
     }
 
     pub fn is_idle(&mut self) -> bool {
+        // The thread that was busy at the last look usually still is, and this costs a tenth of its status.
+        if self.threads.get(self.busy).is_some_and(Thread::is_running) {
+            return false;
+        }
         // Checking the known threads first spares a listing while one of them is still busy.
         if self.stale && self.wants_processor() {
             return false;
@@ -148,7 +157,9 @@ impl Tasks {
             |(thread, status): (&Thread, &Status)| status.state != b'S' || thread.is_blocked();
         let idle = self.threads.iter().zip(&before).all(is_blocked)
             && (!self.stale || self.lists_all(&before))
-            && self.sleepers() == Some(before);
+            && self.sleepers().as_ref() == Some(&before);
+        let mut own = self.threads.iter().zip(&before).filter(|it| it.0.process == self.root);
+        self.root_has_ended = own.all(|(_, status)| status.state == b'Z');
         self.stale &= !(idle && self.told_of_threads);
         idle
     }
@@ -159,13 +170,16 @@ impl Tasks {
 
     /// Returns each thread's status, if they all look asleep. One that the host has stopped will go on with its work.
     fn sleepers(&mut self) -> Option<Vec<Status>> {
-        let look = |thread: &Thread| {
+        let look = |(nth, thread): (usize, &Thread)| {
             let status = thread.read();
             self.stale |= status.is_none();
             let is_suspended = self.suspended.contains(&thread.process);
-            status.filter(|it| b"SZ".contains(&it.state) || (is_suspended && it.state == b'T'))
+            let status =
+                status.filter(|it| b"SZ".contains(&it.state) || (is_suspended && it.state == b'T'));
+            self.busy = if status.is_none() { nth } else { self.busy };
+            status
         };
-        self.threads.iter().map(look).collect()
+        self.threads.iter().enumerate().map(look).collect()
     }
 
     /// A listing can miss whatever is made meanwhile, or comes after something that ends meanwhile. An
@@ -179,9 +193,9 @@ impl Tasks {
         })
     }
 
+    /// Whether it had when [`Self::is_idle`] last said yes.
     pub fn root_has_ended(&self) -> bool {
-        let mut threads = self.threads.iter().filter(|thread| thread.process == self.root);
-        threads.all(|thread| thread.read().is_none_or(|status| status.state == b'Z'))
+        self.root_has_ended
     }
 
     /// Whether one of the signals with which a host ends programs has ended the root. Its parent keeps its status
@@ -290,6 +304,11 @@ impl Thread {
         Some(children.split_whitespace().flat_map(str::parse).collect())
     }
 
+    fn is_running(&self) -> bool {
+        self.call.is_some()
+            && self.start_of("syscall", self.call.as_ref(), &mut [0; 8]) == Some(b"running\n")
+    }
+
     /// A thread marks itself as asleep before it looks whether it need sleep, and may be preempted in
     /// between. Only these two files ask the scheduler. Yama may forbid the first, and the second can lag.
     ///
@@ -312,14 +331,19 @@ impl Thread {
 impl Status {
     /// The thread's name comes first, and may hold any byte but a newline.
     fn parse(text: &[u8]) -> Option<Self> {
-        let text = str::from_utf8(&text[memchr::memchr(b'\n', text)?..]).ok()?;
-        let field = |label: &str| {
-            let at = memchr::memmem::find(text.as_bytes(), label.as_bytes())?;
-            text[at + label.len()..].split_ascii_whitespace().next()
+        let mut rest = &text[memchr::memchr(b'\n', text)?..];
+        // The labels are asked for in the order in which they come, so the text is read once.
+        let mut field = |label: &str| {
+            let mut starts = memchr::memchr_iter(b'\n', rest);
+            let start = starts.find(|at| rest[*at..].starts_with(label.as_bytes()))?;
+            rest = &rest[start + label.len()..];
+            let value = rest.trim_ascii_start().split(u8::is_ascii_whitespace).next()?;
+            str::from_utf8(value).ok()
         };
-        let number = |label| field(label)?.parse::<u64>().ok();
+        let state = field("\nState:")?.bytes().next()?;
+        let mut number = |label| field(label)?.parse::<u64>().ok();
         Some(Self {
-            state: field("\nState:")?.bytes().next()?,
+            state,
             parent: number("\nPPid:")? as i32,
             resident_bytes: number("\nVmRSS:").unwrap_or(0) << 10,
             stack_bytes: number("\nVmStk:").unwrap_or(0) << 10,
@@ -328,6 +352,11 @@ impl Status {
                 + number("\nnonvoluntary_ctxt_switches:")?,
         })
     }
+}
+
+/// The children of a process's first thread.
+pub fn children_of(process: i32) -> Vec<i32> {
+    Thread { process, id: process, status: None, call: None }.children().unwrap_or_default()
 }
 
 pub fn signal(process: i32, signal: i32) {
@@ -349,7 +378,7 @@ pub fn own_time() -> Duration {
     Duration::try_from(time).unwrap_or_default()
 }
 
-fn processor_time_of(process: i32) -> Duration {
+pub fn processor_time_of(process: i32) -> Duration {
     let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
     // SAFETY: Each pointer is to a local of the right type. A failure leaves the time at zero.
     #[expect(unsafe_code)]

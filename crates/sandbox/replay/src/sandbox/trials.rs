@@ -1,15 +1,18 @@
-//! The minimiser's recent replays. One may be played before a search needs it, or by another search.
+//! The minimiser's recent replays. One attack may have several searches, which ask for much the same.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use cordon_native::{Transcript, Verdict};
+use cordon_native::{BugName, Fault, Transcript, Verdict};
 
 use super::player::{Ending, Progress};
 
 /// When this many are remembered, the older half are forgotten.
 const REMEMBERED_MAX: usize = 2048;
+/// Remembering takes memory for each fault, and for each event that was answered.
+const DETAILS_MAX: usize = 1024;
 /// A replay is remembered for this long.
 const AGE_MAX: Duration = Duration::from_secs(10);
 
@@ -28,32 +31,61 @@ pub struct Played {
     pub began: Instant,
     /// The processor time that it was allowed.
     pub cpu: Duration,
+    pub may_be_rewound: bool,
     pub verdict: Verdict,
     pub progress: Progress,
 }
 
-/// The first to ask plays the replay, and others wait for that. It is `None` if it was not fit to keep.
-pub type Slot = Arc<OnceLock<Option<Played>>>;
-
 #[derive(Default)]
-pub struct Trials(Mutex<HashMap<TrialKey, (Instant, Slot)>>);
+pub struct Trials {
+    played: Mutex<HashMap<TrialKey, Played>>,
+    /// The latest evidence, and the fault that it was made for.
+    evidence: Mutex<Option<(BugName, Transcript)>>,
+    /// Whether a rewound trial of this build has ever differed from one in an ordinary fork.
+    pub distrusts_rewinding: AtomicBool,
+}
 
 impl Trials {
-    pub fn get(&self, key: TrialKey) -> Option<Slot> {
-        let slots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        slots.get(&key).filter(|(made, _)| made.elapsed() < AGE_MAX).map(|it| it.1.clone())
+    pub fn get(&self, key: TrialKey) -> Option<Played> {
+        let all = self.played.lock().unwrap_or_else(PoisonError::into_inner);
+        all.get(&key).filter(|it| it.began.elapsed() < AGE_MAX).cloned()
     }
 
-    /// Returns an empty slot, which replaces any that the key had.
-    pub fn add(&self, key: TrialKey) -> Slot {
-        let (mut slots, slot) =
-            (self.0.lock().unwrap_or_else(PoisonError::into_inner), Slot::default());
-        if slots.len() >= REMEMBERED_MAX {
-            let mut times = Vec::from_iter(slots.values().map(|it| it.0));
-            let middle = *times.select_nth_unstable(REMEMBERED_MAX / 2).1;
-            slots.retain(|_, (made, _)| *made > middle);
+    pub fn keep_evidence(&self, name: BugName, evidence: &Transcript) {
+        *self.evidence.lock().unwrap_or_else(PoisonError::into_inner) =
+            Some((name, evidence.clone()));
+    }
+
+    /// Returns the latest evidence if it has lately tripped such a fault too, beside the one that it was made for.
+    pub fn evidence_with(&self, is_wanted: impl Fn(&Fault) -> bool) -> Option<Transcript> {
+        let (own, evidence) =
+            self.evidence.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
+        let trips = |ending| match self.get(TrialKey::new(&evidence, ending)).map(|it| it.verdict) {
+            Some(Verdict::Faulted(faults)) => {
+                faults.iter().any(|it| it.name != own && is_wanted(it))
+            }
+            _ => false,
+        };
+        (trips(Ending::Usual) || trips(Ending::Abrupt)).then_some(evidence)
+    }
+
+    pub fn add(&self, key: TrialKey, played: &Played) {
+        let mut played = played.clone();
+        match &played.verdict {
+            Verdict::Faulted(faults)
+                if 4 * faults.len() + played.progress.answered.len() > DETAILS_MAX =>
+            {
+                return;
+            }
+            Verdict::Faulted(_) => {}
+            Verdict::Clean | Verdict::Abstained(_) => played.progress.answered = Vec::new(),
         }
-        slots.insert(key, (Instant::now(), slot.clone()));
-        slot
+        let mut all = self.played.lock().unwrap_or_else(PoisonError::into_inner);
+        if all.len() >= REMEMBERED_MAX {
+            let mut times = Vec::from_iter(all.values().map(|it| it.began));
+            let middle = *times.select_nth_unstable(REMEMBERED_MAX / 2).1;
+            all.retain(|_, it| it.began > middle);
+        }
+        all.insert(key, played);
     }
 }

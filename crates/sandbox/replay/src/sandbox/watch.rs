@@ -16,8 +16,8 @@ use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{
-    Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_UNKNOWN, Kind, Message,
-    NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
+    Answer, CAN_REWIND, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_UNKNOWN,
+    Kind, Message, NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
 };
 use crate::Harness;
 
@@ -35,6 +35,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const STARVED_CHECK_INTERVAL: Duration = Duration::from_millis(16);
 /// A harness's start-up has no input to guard against, and a check costs as much as a tenth of a short one.
 const START_UP_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// A rewinder's trial is usually ready well before its first check.
+const SET_UP_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// Files cost more to measure, so only one check in this many includes them.
 const CHECKS_PER_FILE_CHECK: u64 = 16;
 /// A run has hung after this many times its budget, and [`BACKSTOP_MIN`] more. Time that it or the
@@ -113,6 +115,9 @@ pub struct Heard {
     pub follows_unknowns: bool,
     pub has_full_machine: bool,
     pub has_real_tls: bool,
+    pub can_rewind: bool,
+    /// The process that says that it is a rewinder's trial, and is ready.
+    pub trial: Option<i32>,
     /// The process of a harness that has made no thread or child, and so has frozen itself.
     pub lone_process: Option<i32>,
     /// Whether the server took a client's TLS.
@@ -157,7 +162,7 @@ pub struct Watch {
     pub known_folders: Arc<KnownFolders>,
     /// The ends of pipes and pairs that only a process outside the snapshot had.
     loose_ends: Vec<OwnedFd>,
-    consent: Option<Consent>,
+    pub consent: Option<Consent>,
     checked: Instant,
     interval: Duration,
     checks: u64,
@@ -243,6 +248,21 @@ impl Watch {
             self.serve(CHECK_INTERVAL * 100)?;
         }
         Ok(())
+    }
+
+    /// Watches a rewinder until its next trial is ready, and returns what that says is its process.
+    pub fn await_trial(&mut self) -> Result<i32, Stop> {
+        loop {
+            self.serve(SET_UP_CHECK_INTERVAL)?;
+            if let Some(process) = self.heard.trial {
+                return Ok(process);
+            }
+            if self.checked.elapsed() >= SET_UP_CHECK_INTERVAL {
+                // The rewinder's consent comes before its trial exists.
+                self.tasks.expect_more();
+                self.check_budget()?;
+            }
+        }
     }
 
     /// Returns once every thread sleeps, and nothing waits for the supervisor.
@@ -472,7 +492,11 @@ impl Watch {
                 self.heard.follows_unknowns = id as u8 & FOLLOWS_UNKNOWNS != 0;
                 self.heard.has_full_machine = id as u8 & HAS_FULL_MACHINE != 0;
                 self.heard.has_real_tls = id as u8 & HAS_REAL_TLS != 0;
+                self.heard.can_rewind = id as u8 & CAN_REWIND != 0;
                 self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
+            }
+            (Kind::Ready, _) if trusted && self.consent.is_some() => {
+                self.heard.trial = Some(number as i32)
             }
             (Kind::Ready, listener) if trusted => {
                 self.tasks = Tasks::new(number as i32, true);

@@ -50,6 +50,7 @@ pub enum Kind {
     Request,
     Answer,
     Missing,
+    ForkRewinder,
     Crashing = 30,
     Recovered,
     Refused,
@@ -81,6 +82,7 @@ pub const NEEDS_FREE_NAME: u32 = 3;
 pub const HAS_UNKNOWN: u8 = 1;
 pub const FOLLOWS_UNKNOWNS: u8 = 2;
 pub const HAS_FULL_MACHINE: u8 = 4;
+pub const CAN_REWIND: u8 = 64;
 pub const HAS_REAL_TLS: u8 = 128;
 
 /// What a request depends on, of the bytes that it has read outside its objects.

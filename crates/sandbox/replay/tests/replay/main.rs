@@ -8,6 +8,7 @@ mod machines;
 mod minimising;
 mod mishaps;
 mod readings;
+mod searching;
 mod secrets;
 mod servers;
 mod tls;

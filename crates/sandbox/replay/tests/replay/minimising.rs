@@ -1,8 +1,7 @@
 //! A minimised transcript holds what its fault needs, and nothing of anyone else's.
 
-use std::collections::HashSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Clock, Event, Transcript};
@@ -114,7 +113,7 @@ fn time_random_bytes_and_back_ends_stay_when_they_are_needed() {
     let dated = [open(1), data(1, "after 2000000000")];
     assert_eq!(
         minimised(&server, &[&dated]),
-        Some(Transcript { clock: CLOCK, events: vec![open(1), data(1, "after 0000000001")] })
+        Some(Transcript { clock: CLOCK, events: vec![open(1), data(1, "after a000000001")] })
     );
     let expected = transcript(&[open(1), data(1, "arm"), pause_seconds(20), data(1, "fire 15")]);
     let parts: [&[_]; 2] = [&[open(1), data(1, "arm")], &[data(1, "fire 15")]];
@@ -354,19 +353,20 @@ fn a_trial_is_repeated_if_a_fault_that_has_since_been_lifted_ended_it() {
     assert_eq!(minimised_alone(&server, "boom", &attack), [open(1), data(1, "arm\nfire")]);
 }
 
-/// Replays share the host's limit on tasks.
 #[test]
-fn nothing_is_played_ahead_if_a_request_makes_a_thread() {
-    let (server, threads) = (Running::shaped("threads"), Arc::new(Mutex::new(HashSet::new())));
-    let players = threads.clone();
-    server.sandbox.follow_lifts(move |_| {
-        players.lock().unwrap().insert(std::thread::current().id());
-        false
-    });
-    let lines = String::from_iter((0..40).map(|nth| format!("quiet\nsecret{nth}\n")));
-    let attack = [open(1), data(1, &format!("arm\n{lines}heard 40"))];
-    assert!(!has_secret(&minimised_alone(&server, "boom", &attack)));
-    assert_eq!(threads.lock().unwrap().len(), 1);
+fn binary_data_goes_from_the_middle_of_an_attack_that_needs_hundreds_of_bytes() {
+    let server = Running::shaped("epoll");
+    let lines = Vec::from_iter((0..257).map(|nth| format!("add {nth}\n")));
+    let leaks = |at: usize| {
+        leaks(
+            &server,
+            &(lines[..at].concat() + "add \x01"),
+            b"tild",
+            &format!("\n{}list", lines[at + 1..].concat()),
+        )
+    };
+    assert!(!leaks(0));
+    assert!(!leaks(128));
 }
 
 mod known_bugs {
@@ -374,18 +374,9 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "replay-11: another request leaves the host")]
-    fn binary_data_goes_from_the_middle_of_an_attack_that_needs_hundreds_of_bytes() {
+    fn a_word_of_two_letters_goes_from_a_line_of_the_attack() {
         let server = Running::shaped("epoll");
-        let lines = Vec::from_iter((0..257).map(|nth| format!("add {nth}\n")));
-        let leaks = |at: usize| {
-            leaks(
-                &server,
-                &(lines[..at].concat() + "add \x01"),
-                b"tild",
-                &format!("\n{}list", lines[at + 1..].concat()),
-            )
-        };
-        assert!(!leaks(0));
-        assert!(!leaks(128), "replay-11: another request leaves the host");
+        assert!(!leaks(&server, "boom ", b"syc", ""));
+        assert!(!leaks(&server, "boom ", b"sy", ""), "replay-11: another request leaves the host");
     }
 }

@@ -1,0 +1,152 @@
+//! A search's evidence tells nothing of what it replaced, however its trials are played.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cordon_native::{Event, Transcript, Verdict};
+use cordon_replay::{Clients, minimise};
+
+use crate::common::*;
+
+/// `shape` is one of those in `servers/picky.c`.
+fn picky(shape: &str) -> Running {
+    let service = Service::new(shape, "").with("picky.c", include_str!("../servers/picky.c"));
+    fs::remove_file(service.path().join("server")).unwrap();
+    compile(service.path(), &["-D_GNU_SOURCE", "picky.c", "-o", "server"]);
+    fs::remove_file(service.path().join("picky.c")).unwrap();
+    service.run()
+}
+
+/// All the bytes of the evidence for one read.
+fn evidence(server: &Running, read: impl Into<Bytes>) -> Vec<u8> {
+    let attack = Transcript::of_connection(read.into());
+    let verdict = server.sandbox.replay(&attack, Duration::from_secs(60));
+    let Verdict::Faulted(faults) = verdict else { panic!("{verdict:?}") };
+    let deadline = Instant::now() + Duration::from_secs(3600);
+    let found = minimise(&server.sandbox, &attack, faults[0].name, Clients::Any, deadline).unwrap();
+    assert!(server.plays(&found.events));
+    let read = |it: Event| if let Event::Data { bytes, .. } = it { bytes } else { Bytes::new() };
+    found.events.into_iter().flat_map(read).collect()
+}
+
+fn has(bytes: &[u8], part: impl AsRef<[u8]>) -> bool {
+    memchr::memmem::find(bytes, part.as_ref()).is_some()
+}
+
+fn random_bytes(seed: u8, count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; count];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn options_among_secrets() -> String {
+    ('a'..='z').map(|it| format!("opt-{it} secret{it} ")).collect()
+}
+
+#[test]
+fn a_password_goes_once_its_users_name_has() {
+    let server = picky("login");
+    for attack in ["hunter2 ada-lovelace boom", "ada-lovelace hunter2 boom"] {
+        let found = evidence(&server, attack);
+        assert!(!has(&found, "hunter2") && !has(&found, "ada"), "{}", found.escape_ascii());
+    }
+}
+
+#[test]
+fn every_token_leaves_the_same_evidence() {
+    for (shape, lowest, filler) in [("token", 0, 0), ("string", 1, b'0')] {
+        let server = picky(shape);
+        for seed in 0..8 {
+            let mut token =
+                Vec::from_iter(random_bytes(seed, 32).into_iter().map(|it| it.max(lowest)));
+            // These would each be their own first stand-in.
+            token[10..13].copy_from_slice(&[lowest, 1, b'0']);
+            let end = if shape == "token" { &b"\x82"[..] } else { b"" };
+            let found = evidence(&server, [b"\x81", &token[..], end].concat());
+            assert_eq!(found, [b"\x81", &[filler; 32][..], end].concat(), "{shape} {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_stand_in_does_not_show_whether_its_word_began_with_a_digit() {
+    let server = picky("login");
+    assert_eq!(evidence(&server, "boom 7fc3a9"), evidence(&server, "boom xfc3a9"));
+}
+
+#[test]
+fn a_rewound_trial_finds_no_trace_of_the_last() {
+    let pages = picky("memory");
+    assert!(!has(&evidence(&pages, options_among_secrets()), "secret"));
+    let [forks, rewound] = pages.sandbox.forks_and_rewound();
+    assert!(rewound > forks, "{rewound} trials were rewound, beside {forks} forks");
+
+    // These leave files, offsets, shared memory and unread pipes behind, and all but the first have other threads.
+    for shape in ["epoll", "threads", "pool", "workers"] {
+        let server = Running::shaped(shape);
+        let rewound = [1, 2].map(|seed| {
+            let token = Vec::from_iter(random_bytes(seed, 200).into_iter().map(|it| it | 128));
+            let found = evidence(&server, [b"leave\ntraces 9 ", &token[..]].concat());
+            assert!(!token.windows(2).any(|it| has(&found, it)), "{shape}");
+            server.sandbox.forks_and_rewound()[1]
+        });
+        assert!(0 < rewound[0] && rewound[0] < rewound[1], "{shape} stopped rewinding");
+    }
+}
+
+#[test]
+fn a_search_begins_again_in_forks_if_a_rewound_trial_has_differed() {
+    let server = picky("scar");
+    assert!(!has(&evidence(&server, options_among_secrets()), "secret"));
+    let [_, rewound] = server.sandbox.forks_and_rewound();
+    assert!(rewound > 0);
+    evidence(&server, options_among_secrets().replace("secret", "another"));
+    assert_eq!(server.sandbox.forks_and_rewound()[1], rewound, "it still rewinds");
+}
+
+#[test]
+fn a_server_that_forks_for_each_client_has_ordinary_forks() {
+    let server = Running::shaped("forks");
+    let lines = String::from_iter((0..30).map(|nth| format!("piece 1 secret{nth}\n")));
+    assert!(!has(&evidence(&server, format!("arm\n{lines}heard 30")), "secret"));
+    assert!(server.sandbox.forks_and_rewound()[1] <= 16);
+}
+
+#[test]
+fn an_attacks_later_fault_takes_the_evidence_of_its_first() {
+    let (server, attack) =
+        (picky("freed"), Transcript::of_connection(options_among_secrets().into()));
+    let Verdict::Faulted(faults) = server.sandbox.replay(&attack, CPU) else { panic!() };
+    let deadline = Instant::now() + Duration::from_secs(3600);
+    let [first, second] = [0, 1].map(|nth| {
+        let found = minimise(&server.sandbox, &attack, faults[nth].name, Clients::Last, deadline);
+        (found.unwrap(), server.sandbox.forks_and_rewound())
+    });
+    assert!(faults[0].name != faults[1].name && !has(&first.0.encode(), "secret"));
+    assert_eq!(first, second);
+}
+
+fn request(kind: u8, body: &[u8]) -> Vec<u8> {
+    let sum = body.iter().fold(0u32, |sum, it| sum.wrapping_mul(16_777_619) ^ u32::from(*it));
+    let head = [kind.into(), body.len() as u32, if kind == b'S' { 0 } else { sum }];
+    [head.map(u32::to_le_bytes).as_flattened(), body].concat()
+}
+
+/// Each byte of these attacks is needed, and another client's request is in the middle of the same read.
+#[test]
+fn the_trials_do_not_grow_with_an_attack_and_another_request_still_goes() {
+    let secret = b"\x81\x92\xa3\xb4\xc5\xd6";
+    let trials = [20_000, 80_000].map(|bytes| {
+        let server = picky("checksums");
+        let [first, last] = [1, 2].map(|seed| request(b'C', &random_bytes(seed, bytes)));
+        let found = evidence(&server, [first, request(b'S', secret), last].concat());
+        assert!(!secret.windows(3).any(|it| has(&found, it)), "{bytes}");
+        // Once that request is all zeroes, its checksum is right, and the last is spare after all.
+        let mut last = found[found.len() - bytes..].to_vec();
+        last.dedup();
+        assert!(last.len() < bytes / 100, "{bytes}");
+        server.sandbox.forks_and_rewound().iter().sum::<u64>()
+    });
+    assert!(trials.iter().all(|it| *it < 4000), "{trials:?}");
+}

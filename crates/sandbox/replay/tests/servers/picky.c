@@ -1,0 +1,102 @@
+/* A server that takes one read from each client, and overflows if that has what its shape asks for. */
+#include <netinet/in.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, READ_BYTES_MAX = 1 << 20 };
+
+static char *given_back, *unmapped, *hole, *sealed, *heap_end;
+static volatile int visits;
+
+static __attribute__((noinline)) void overflow(void) {
+    volatile char *block = malloc(16);
+    for (int at = 0; at < 32; at++) block[at] = 1;
+}
+
+static char *map(void *address, int protection, int flags) {
+    return mmap(address, PAGE, protection, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
+}
+
+/* Says whether memory is as start-up left it, and then changes it in each way that a rewinder must put back. */
+static bool finds_fresh_memory(void) {
+    const bool is_fresh = !visits++ && *given_back == 'g' && *unmapped == 'u' && sbrk(0) == heap_end &&
+                          map(hole, PROT_READ | PROT_WRITE, MAP_FIXED_NOREPLACE) == hole && !*hole;
+    if (!is_fresh) return false;
+    *hole = 'h';
+    madvise(given_back, PAGE, MADV_DONTNEED);
+    visits += *(volatile char *)given_back;
+    munmap(unmapped, PAGE);
+    sbrk(PAGE);
+    return true;
+}
+
+/* A rewinder does not notice a write to empty memory that has been made read-only again. */
+static bool finds_no_scar(void) {
+    if (*sealed) return false;
+    mprotect(sealed, PAGE, PROT_READ | PROT_WRITE);
+    *sealed = 's';
+    mprotect(sealed, PAGE, PROT_READ);
+    return true;
+}
+
+static bool has_each_option(const char *text) {
+    for (char option[] = "opt-a "; option[4] <= 'z'; option[4]++)
+        if (!strstr(text, option)) return false;
+    return true;
+}
+
+/* A user who is known must give the right password. Any other is a guest. */
+static bool logs_in(const char *text) { return !strstr(text, "ada-lovelace") || strstr(text, "hunter2"); }
+
+/* Each request is a length, so many bytes and their checksum. One of the kind `S` is not checked. */
+static bool takes_two_checked_requests(int client) {
+    static uint8_t body[READ_BYTES_MAX];
+    struct {
+        uint32_t kind, length, checksum;
+    } head;
+    for (int checked = 0; recv(client, &head, sizeof head, MSG_WAITALL) == sizeof head;) {
+        if (head.length > sizeof body || recv(client, body, head.length, MSG_WAITALL) != head.length) break;
+        uint32_t sum = 0;
+        for (uint32_t at = 0; at < head.length; at++) sum = sum * 16777619 ^ body[at];
+        if (head.kind != 'S' && sum != head.checksum) break;
+        if (head.kind != 'S' && ++checked == 2) return true;
+        send(client, "ok", 2, MSG_NOSIGNAL);
+    }
+    return false;
+}
+
+static __attribute__((noinline)) void use_twice_after_free(void) {
+    volatile char *first = malloc(64), *second = malloc(32);
+    free((void *)first), free((void *)second);
+    visits = first[0]; // NOLINT
+    visits = second[0]; // NOLINT
+}
+
+static bool is_tripped(const char *shape, int client) {
+    static char text[READ_BYTES_MAX];
+    if (!strcmp(shape, "checksums")) return takes_two_checked_requests(client);
+    if (read(client, text, sizeof text - 1) <= 0) return false;
+    if (!strcmp(shape, "freed") && has_each_option(text)) use_twice_after_free();
+    if (!strcmp(shape, "memory")) return finds_fresh_memory() && has_each_option(text);
+    if (!strcmp(shape, "scar")) return finds_no_scar() && has_each_option(text);
+    if (!strcmp(shape, "login")) return logs_in(text) && strstr(text, "boom");
+    if (!strcmp(shape, "token")) return text[0] == '\x81' && text[33] == '\x82';
+    return !strcmp(shape, "string") && text[0] == '\x81' && strlen(text) == 33;
+}
+
+int main(int count, char **words) {
+    char *pages = mmap(NULL, (size_t)2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    given_back = pages, unmapped = pages + PAGE, hole = (char *)0x20000000;
+    *given_back = 'g', *unmapped = 'u';
+    sealed = map((void *)0x10000000, PROT_READ, MAP_FIXED_NOREPLACE);
+    heap_end = sbrk(0);
+    const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
+    const int listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (listener < 0 || bind(listener, (const void *)&address, sizeof address) || listen(listener, 8)) return 1;
+    for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client))
+        if (is_tripped(words[count - 1], client)) overflow();
+}
