@@ -35,3 +35,25 @@ Without any flood a lone signature would cost three datagrams and not four, but 
 **A certificate no longer waits for a full socket.** An ordinary host put off its timers, and with them the check of a certificate that it had read, for up to 32 turns of 64 datagrams. That check now ends the turn in which the certificate is read.
 
 **Certificates in a burst** are 120 ms apart for the first twelve, and 300 ms after those. A fixed gap of 120 ms would cost each host eight checks a second for as long as traitors have true bugs.
+
+## A light engine waits at a high priority
+
+Those changes did not shorten the tail on a starved core. We ran six outbreaks of `all-at-once` with 330 hosts, seven seats and an eightieth of its junk. 83 hosts shared one core, of which a real-time thread took 70%.
+The last hosts had their packet after 0.2 s, and waited 0.7 to 1.2 s for the core. They waited at a niceness of -5, behind detectors and restarting hosts at -15.
+
+Raising every engine [was tried before](full-cores.md#the-higher-priority-was-undone), and shut out the threads that serve calls. Now an engine waits at -15 only while it uses under 0.5% of a core, or 10 ms more in a burst.
+Each cell is the median and the worst time to the last host in one run, in ms. The builds ran in turn, on cores that compilers were also using.
+
+| | Each run |
+|---|---|
+| 0.3.0 | 886, 946; 778, 1,015 |
+| The changes above | 698, 1,094; 829, 1,016; and **1,128, 14,458** |
+| ... and a host that is catching up waits at -5 | 568, 979; 871, 1,174; 804, 939 |
+| **... or a light engine waits at -15** (chosen) | 558, 1,439; 442, 648; 447, 758 |
+| ... or both | 333, 629; 407, 770; 403, 988; 509, 1,230 |
+
+With light engines first, the last host's own wait for a core was 0.12 to 0.23 s in the runs that we looked at. Lowering the hosts that are catching up gained nothing by itself, and would put their 5 s at risk, so it was not kept.
+**The price** is paid by a member on the starved core, which now shares it with each wave of engines. The slowest confirmation of a run took 304 to 1,234 ms with light engines first, and 246 to 359 without.
+An entry reached the first log after its second in four of those seven runs, and in none of the others but the one below. From 8,000 hosts a member's engine is in the real-time class where that is permitted, and should not pay it. That was not measured.
+
+The run with 14,458 ms took 12.9 s to confirm one outbreak, with its cores half idle. The shared disk was very busy just then, but the run's files were lost, so we do not know the cause. The run with 1,439 ms spent 1,234 of them on one confirmation.

@@ -33,6 +33,11 @@ pub const SIGNS_OF_LIFE_PER_WATCHDOG_PERIOD: u32 = 4;
 /// The agent lowers its own by as much at its start, so a member's is lowered by 20 in all.
 pub const NICENESS_PER_URGENCY: i32 = 5;
 
+/// An engine is light while it uses one part in this many of a core, or this much more in a burst. That covers
+/// pulses and the certificates of thirty bugs, and 83 such engines take well under half of a core.
+pub const LIGHT_ENGINE_ONE_IN: u32 = 200;
+pub const LIGHT_ENGINE_BURST: Duration = Duration::from_millis(10);
+
 /// A page of blocks is checked at a niceness this much higher than usual. Each checked page makes more
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate
 /// does not wait behind a catch-up. The check still gets a twenty-fourth of a core beside a busy server.
