@@ -131,6 +131,14 @@ impl<'a> Replays<'a> {
         Ok(self.judge(self.recall_or_play(trial).0, trial)?.shown())
     }
 
+    /// Says that about this many more trials will follow. A long search has its rewinders forked now.
+    pub fn expect(&self, count: usize) {
+        if self.asked.fetch_add(count, Relaxed) + count > SHORT_SEARCH_TRIALS && self.may_share() {
+            let rewinders = || self.sandbox.rewinders(*HELPERS_MAX + 1);
+            self.rewinders.get_or_init(|| self.trusts_rewinding().then(rewinders)?);
+        }
+    }
+
     /// Returns what each of `count` trials has shown. The outcomes are the same on any number of cores.
     ///
     /// If the first trial `is_premise` of the others and lacks the fault, the others' outcomes mean nothing.
@@ -141,10 +149,7 @@ impl<'a> Replays<'a> {
         is_premise: bool,
         deadline: Instant,
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
-        if self.asked.fetch_add(count, Relaxed) + count > SHORT_SEARCH_TRIALS && self.may_share() {
-            let rewinders = || self.sandbox.rewinders(count.min(*HELPERS_MAX + 1));
-            self.rewinders.get_or_init(|| self.trusts_rewinding().then(rewinders)?);
-        }
+        self.expect(count);
         let outcomes = Vec::from_iter((0..count).map(|_| OnceLock::<Option<Shown>>::new()));
         let is_futile = || is_premise && matches!(outcomes[0].get(), Some(None));
         if count > 1 && self.may_share() {

@@ -8,7 +8,7 @@ use cordon_native::{Event, Transcript};
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
-use super::pieces::length_in;
+use super::pieces::{length_in, words};
 use super::rounds::{Group, Parts, ROUND_GROUPS, Version, even_groups};
 use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
@@ -17,6 +17,8 @@ use crate::sandbox::Ending;
 const OPTIONAL_REPLAYS_MAX: usize = 64;
 /// Joining fewer reads than this would not pay for its trial.
 const JOINED_READS_MIN: usize = 4;
+/// So many words are looked at, to guess how many trials a search will have.
+const WORDS_MAX: usize = 256;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
@@ -59,6 +61,9 @@ fn gather_lines(draft: &Draft, kept: &[usize], goes_on: GoesOn) -> Vec<Kept> {
 
 impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept, clients: Clients) -> Result<Transcript, GaveUp> {
+        let words: HashSet<_> =
+            self.reads(&kept).flat_map(words).map(|it| it.1).take(WORDS_MAX).collect();
+        self.replays.expect(words.len());
         self.drop_parts(&mut kept, Self::clients)?;
         let clock = std::mem::take(&mut self.draft.clock);
         if clock != self.draft.clock && !self.reproduces(&kept)? {
