@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use cordon_native::{Event, Fault, Tolerated, Transcript};
@@ -25,6 +26,9 @@ pub(crate) const UNPACKED_BYTES_MAX: u64 = 1 << 30;
 pub(crate) const FILES_MAX: usize = 50_000;
 const MANIFEST_BYTES_MAX: u64 = 256 << 20;
 const COMPRESSION_LEVEL: i32 = 9;
+/// The processor time that a witness gives any transcript, and what it adds for each byte up to `max_request_bytes`.
+const WITNESS_BUDGET: Duration = Duration::from_millis(100);
+const WITNESS_BUDGET_PER_BYTE: Duration = Duration::from_micros(1);
 
 /// Where a bundle keeps the loader, the libraries and the replay library.
 pub(crate) const LOADER: &str = "/.cordon/ld.so";
@@ -178,6 +182,11 @@ impl Bundle {
 
     pub fn max_request_bytes(&self) -> usize {
         self.manifest.max_request_bytes as usize
+    }
+
+    /// The processor time that a witness gives a server's input of this size.
+    pub fn witness_budget(&self, bytes: usize) -> Duration {
+        WITNESS_BUDGET + WITNESS_BUDGET_PER_BYTE * bytes.min(self.max_request_bytes()) as u32
     }
 
     pub fn tolerated(&self) -> &[Tolerated] {

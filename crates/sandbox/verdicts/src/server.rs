@@ -15,10 +15,6 @@ use crate::program::fits;
 use crate::trusted_copy::{TrustedCopy, with_note};
 use crate::{BugId, Error, Fault, Outcome, REQUEST_BYTES_MAX};
 
-/// The processor time that a witness gives any transcript, and what it adds for each byte up to
-/// `max_request_bytes`.
-const WITNESS_BUDGET: Duration = Duration::from_millis(100);
-const WITNESS_BUDGET_PER_BYTE: Duration = Duration::from_micros(1);
 /// A member allows this many times as long, so that it finishes what f+1 witnesses have finished.
 const MEMBER_BUDGET_FACTOR: f64 = 2.5;
 /// Whose budget a replay has. A detector has a witness's, so that it reports only what they can check.
@@ -261,8 +257,7 @@ impl Server {
     }
 
     fn budget(&self, bytes: usize, role: Role) -> Duration {
-        let bytes = bytes.min(self.max_request_bytes()) as u32;
-        role.budget(WITNESS_BUDGET + WITNESS_BUDGET_PER_BYTE * bytes)
+        role.budget(self.bundle().witness_budget(bytes))
     }
 
     pub fn for_people(&self, fault: &cordon_native::Fault) -> Fault {

@@ -6,6 +6,8 @@ use super::mask::SECRET_BYTES_MIN;
 
 /// Shorter runs of printable bytes are common in any binary data.
 const BINARY_WORD_BYTES_MIN: usize = 6;
+/// Two letters that take turns may be a poor password, but not for this long.
+const LONG_FILLER_BYTES_MIN: usize = 256;
 const LINE_END: &[u8] = b"\r\n";
 
 /// A read's position, and an offset in that read.
@@ -52,6 +54,12 @@ pub(super) fn phrases(read: Piece) -> impl Iterator<Item = Piece> {
             ((at, offset + skipped), &run[skipped..])
         })
     })
+}
+
+/// Whether the bytes repeat one value, or two for long. That gives away nothing.
+pub(super) fn is_filler(bytes: &[u8]) -> bool {
+    let period = if bytes.len() < LONG_FILLER_BYTES_MIN { 1 } else { SECRET_BYTES_MIN - 1 };
+    bytes.get(period..).is_none_or(|rest| bytes.starts_with(rest))
 }
 
 pub(super) fn words(piece: Piece) -> impl Iterator<Item = Piece> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, Mutex, OnceLock, PoisonError};
 use std::thread::{Builder, available_parallelism};
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ use crate::sandbox::{Ending, Played, Progress, Rewinders, TrialKey, shortages};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
+/// A trial may take this many times as long as the draft did, since other replays can slow it down.
+const SLOWDOWN_MAX: u32 = 4;
 /// The most cores that a search uses. Few of its rounds could keep more busy.
 const CORES_MAX: usize = 8;
 /// The most threads that help all searches together. Each search also has its own.
@@ -73,7 +75,8 @@ pub(super) struct Replays<'a> {
     sandbox: &'a Sandbox,
     is_wanted: IsWanted<'a>,
     began: Instant,
-    is_slow: AtomicBool,
+    /// How long the latest replay with the fault took, in microseconds.
+    took_us: AtomicU64,
     /// Whether the host has run short of something while this search was playing.
     is_cramped: AtomicBool,
     only_forks: bool,
@@ -102,14 +105,14 @@ impl Drop for Helper {
 
 impl<'a> Replays<'a> {
     pub fn new(sandbox: &'a Sandbox, is_wanted: IsWanted<'a>) -> Self {
-        let (is_slow, is_cramped, only_forks, asked, rewinders, sample, lottery) =
+        let (took_us, is_cramped, only_forks, asked, rewinders, sample, lottery) =
             Default::default();
         let began = Instant::now();
         Self {
             sandbox,
             is_wanted,
             began,
-            is_slow,
+            took_us,
             is_cramped,
             only_forks,
             asked,
@@ -122,7 +125,10 @@ impl<'a> Replays<'a> {
     /// Plays a trial that no later one repeats, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);
-        self.judge(self.play_within(trial, cpu, None), trial)
+        match self.judge(self.play_within(trial, cpu, None), trial)? {
+            Outcome::ExhaustedAt(_) if cpu < REPLAY_PROCESSOR_MAX => Err(GaveUp),
+            outcome => Ok(outcome),
+        }
     }
 
     /// Plays one trial, unless the same has been played lately.
@@ -199,7 +205,8 @@ impl<'a> Replays<'a> {
         let trials = Vec::from_iter([whole].into_iter().chain(sample.into_values()));
         let mut ordinary = Replays::new(self.sandbox, self.is_wanted);
         ordinary.only_forks = true;
-        ordinary.is_slow.store(!self.may_share(), Relaxed);
+        ordinary.took_us = self.took_us.load(Relaxed).into();
+        ordinary.is_cramped = self.is_cramped.load(Relaxed).into();
         let shown =
             ordinary.recall_all(trials.len(), &|nth| trials[nth].clone(), false, deadline)?;
         let agree =
@@ -222,8 +229,29 @@ impl<'a> Replays<'a> {
         self.rewinders.get()?.as_ref().filter(|it| it.are_of_use())
     }
 
+    fn took(&self) -> Duration {
+        Duration::from_micros(self.took_us.load(Relaxed))
+    }
+
+    fn witness_budget(&self, transcript: &Transcript) -> Duration {
+        self.sandbox.bundle().witness_budget(transcript.encode().len())
+    }
+
+    /// Whether a witness would have time to spare for this, which has just had the fault.
+    pub fn is_quick_enough(&self, transcript: &Transcript) -> bool {
+        self.took() < self.witness_budget(transcript) * 2 / 3
+    }
+
+    /// A change may send the server into a loop. A trial that is far slower than the draft, and too slow for a witness,
+    /// could not become evidence, so there is no need to wait for its end.
+    fn budget(&self, trial: &Trial) -> Duration {
+        (self.witness_budget(&trial.transcript) * 3 / 2)
+            .max(self.took() * SLOWDOWN_MAX)
+            .min(REPLAY_PROCESSOR_MAX)
+    }
+
     fn may_share(&self) -> bool {
-        !self.is_slow.load(Relaxed) && !self.is_cramped.load(Relaxed)
+        self.took() <= QUICK_REPLAY_MAX && !self.is_cramped.load(Relaxed)
     }
 
     fn has_fault(&self, played: &Played) -> bool {
@@ -234,9 +262,9 @@ impl<'a> Replays<'a> {
         let began = Instant::now();
         let (verdict, progress) =
             self.sandbox.replay_with_progress(&trial.transcript, trial.ending, cpu, rewinders);
-        let played = Played { began, cpu, may_be_rewound: rewinders.is_some(), verdict, progress };
+        let played = Played { began, may_be_rewound: rewinders.is_some(), verdict, progress };
         if self.has_fault(&played) {
-            self.is_slow.store(began.elapsed() > QUICK_REPLAY_MAX, Relaxed);
+            self.took_us.store(began.elapsed().as_micros() as u64, Relaxed);
         }
         played
     }
@@ -248,16 +276,16 @@ impl<'a> Replays<'a> {
     fn recall_or_play(&self, trial: &Trial) -> (Played, bool) {
         let (trials, key) = (self.sandbox.trials(), TrialKey::new(&trial.transcript, trial.ending));
         if trial.transcript.events.is_empty() {
-            let (began, cpu, progress) = (self.began, REPLAY_PROCESSOR_MAX, Progress::default());
+            let (began, progress) = (self.began, Progress::default());
             return (
-                Played { began, cpu, may_be_rewound: false, verdict: Verdict::Clean, progress },
+                Played { began, may_be_rewound: false, verdict: Verdict::Clean, progress },
                 true,
             );
         }
         let (before, remembered) = (shortages(), trials.get(key).filter(|it| self.still_holds(it)));
         let is_new = remembered.is_none();
         let played = remembered
-            .unwrap_or_else(|| self.play_within(trial, REPLAY_PROCESSOR_MAX, self.rewinders()));
+            .unwrap_or_else(|| self.play_within(trial, self.budget(trial), self.rewinders()));
         let had_room = !is_new || shortages() == before;
         if !had_room {
             self.is_cramped.store(true, Relaxed);
@@ -266,7 +294,8 @@ impl<'a> Replays<'a> {
         } else if is_new {
             trials.add(key, &played);
         }
-        if had_room && played.may_be_rewound && !self.has_fault(&played) {
+        let is_exhausted = played.verdict == Verdict::Abstained(Abstention::OverBudget);
+        if had_room && played.may_be_rewound && !self.has_fault(&played) && !is_exhausted {
             let mut sample = self.sample.lock().unwrap_or_else(PoisonError::into_inner);
             sample.insert(self.lottery.hash_one(key), trial.clone());
             if sample.len() > SAMPLE_TRIALS {
@@ -290,7 +319,7 @@ impl<'a> Replays<'a> {
     }
 
     fn judge(&self, played: Played, Trial { positions, .. }: &Trial) -> Result<Outcome, GaveUp> {
-        let Played { verdict, progress: Progress { played, answered, .. }, cpu, .. } = played;
+        let Played { verdict, progress: Progress { played, answered, .. }, .. } = played;
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
@@ -303,10 +332,6 @@ impl<'a> Replays<'a> {
                 })
             }
             Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),
-            // A replay that was cut short does not show that what it lacked is needed.
-            Verdict::Abstained(Abstention::OverBudget) if cpu < REPLAY_PROCESSOR_MAX => {
-                return Err(GaveUp);
-            }
             Verdict::Abstained(Abstention::OverBudget) => {
                 last.map_or(Outcome::Failed, Outcome::ExhaustedAt)
             }

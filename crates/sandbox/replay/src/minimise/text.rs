@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::mask::SECRET_BYTES_MIN;
 use super::overwrite::Patch;
-use super::pieces::{Piece, Place, is_text, length_in, lines, phrases, runs, words};
+use super::pieces::{Piece, Place, is_filler, is_text, length_in, lines, phrases, runs, words};
 use super::{GaveUp, Search};
 
 /// A word of this length gets the care of a victim's even on one connection, which may be a proxy's. An attack has few.
@@ -141,14 +141,14 @@ impl Search<'_> {
     }
 
     /// Equal pieces stay equal and others stay different, so a reply still matches its query, and keys still fill a
-    /// table. One byte that is repeated gives away nothing, and stays so that an operator can recognise an attack's filler.
+    /// table. Filler stays, so that an operator can recognise an attack.
     fn renamings(&self, kept: &[usize], make_up: MakeUp, mut pieces: Vec<Piece>) -> Vec<Patch> {
         let taken: HashSet<_> = pieces.iter().map(|it| it.1).collect();
         let lengths: HashSet<_> = self.reads(kept).flat_map(lengths).collect();
         let is_needed = self.is_in_needed_data(kept);
         pieces.retain(|it| !lengths.contains(it) && !is_needed(it));
         let mut pieces = by_contents(&pieces);
-        pieces.retain(|(bytes, _)| bytes.iter().any(|byte| *byte != bytes[0]));
+        pieces.retain(|(bytes, _)| !is_filler(bytes));
         let mut serials = HashMap::new();
         let rename = |(bytes, places): (&[u8], _)| {
             let serials = serials.entry(make_up(0, bytes)).or_insert(1..);

@@ -8,7 +8,7 @@ use cordon_native::{Event, Transcript};
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
-use super::pieces::{length_in, words};
+use super::pieces::{is_filler, length_in, words};
 use super::rounds::{Group, Parts, ROUND_GROUPS, Version, even_groups};
 use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
@@ -19,6 +19,9 @@ const OPTIONAL_REPLAYS_MAX: usize = 64;
 const JOINED_READS_MIN: usize = 4;
 /// So many words are looked at, to guess how many trials a search will have.
 const WORDS_MAX: usize = 256;
+/// A read of filler is padding from this size on. It may stay untried in evidence of up to the next.
+const PADDING_BYTES_MIN: usize = 4 << 10;
+const PADDED_BYTES_MAX: usize = 1 << 20;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
@@ -145,7 +148,14 @@ impl Search<'_> {
         kept: &mut Kept,
         divide: impl Fn(&Self, &[usize]) -> Vec<Kept>,
     ) -> Result<(), GaveUp> {
-        let parts = divide(self, kept);
+        let mut parts = divide(self, kept);
+        // An attack may need most of its padding, and to find how much takes many slow trials.
+        let is_padding = |at: &usize| {
+            self.draft.input(*at).is_some_and(|it| it.len() >= PADDING_BYTES_MIN && is_filler(it))
+        };
+        if parts.iter().any(|it| it.iter().all(is_padding)) && self.may_keep_padding(kept) {
+            parts.retain(|it| !it.iter().all(is_padding));
+        }
         let spare = |_: &Draft, version: &mut Version, groups: &[Group]| {
             let events = groups.iter().flat_map(|it| parts[it.clone()].concat());
             version.kept = without(&version.kept, &Vec::from_iter(events));
@@ -156,6 +166,12 @@ impl Search<'_> {
             count => vec![0..count - 1, count - 1..count],
         };
         self.rounds(first, kept, Parts::Events(&self.secrets(&parts)), &spare).map(drop)
+    }
+
+    /// Padding gives away nothing, so it need go only if other hosts would find it too large or too slow.
+    fn may_keep_padding(&self, kept: &[usize]) -> bool {
+        let transcript = self.trial(kept).transcript;
+        transcript.encode().len() <= PADDED_BYTES_MAX && self.replays.is_quick_enough(&transcript)
     }
 
     fn secrets(&self, parts: &[Kept]) -> Vec<Vec<Bytes>> {

@@ -29,8 +29,6 @@ impl TrialKey {
 #[derive(Clone)]
 pub struct Played {
     pub began: Instant,
-    /// The processor time that it was allowed.
-    pub cpu: Duration,
     pub may_be_rewound: bool,
     pub verdict: Verdict,
     pub progress: Progress,
