@@ -14,7 +14,9 @@
 | Only warn | No operator reads each host's log, and the status would go on saying "protected" |
 | **Give it no table, and have a small process tell the agent of a server with no build** | Chosen. It needs no new message, so an agent of 0.3.0 should show the gap too |
 
-That process ends once the first process has ended and a pipe that it inherited is closed. The pipe follows a daemon, and the process id follows a server that closes its descriptors. A server that does both has no gap of its own, and looks like a host that runs no server.
+That process ends with the server's last process. The first version followed the first process, and a pipe that it inherited. A tester showed that a daemon which closes its descriptors and then forks, as daemon(7) tells it to, escapes both, so the status said "protected".
+Following the executable would miss scripts and count unrelated copies, and many daemons overwrite their environment with a title. So the server now gets a unique soft limit on file locks. Linux ignores that limit, every descendant inherits it, and any user can read it in `/proc`.
+The small process has no standby, so SIGKILL for it ends the gap early.
 
 ## Rebuilding a package
 

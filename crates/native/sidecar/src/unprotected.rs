@@ -3,29 +3,27 @@
 //! A routine update can put a stock binary in a server's place. Refusing it would stop that service on every host. So it
 //! runs with no table, and a small process tells the agent of a server with no enrolled build, which is a gap in the status.
 
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::fd::{AsFd, IntoRawFd};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cordon_native::identity::Identity;
 use cordon_native::link::{self, Armed, Detect, Hello, ToAgent};
 use nix::sys::signal::SigSet;
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
+use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::layout::SPARE_DESCRIPTOR;
 use crate::run::Link;
 use crate::sidecar::{close_inherited_descriptors, detach};
 use crate::{foster, signals};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// A runtime of another version may look for its table under the numbers below this.
-const FIRST_DESCRIPTOR: i32 = SPARE_DESCRIPTOR + 10;
 
-/// `cordon run` starts this. Its input is a pipe that the server holds open.
+/// `cordon run` starts this.
 #[derive(clap::Args)]
 pub struct Unprotected {
     #[command(flatten)]
@@ -36,30 +34,47 @@ pub struct Unprotected {
 
 /// Starts the process that speaks for this one, which is about to become the server.
 pub(crate) fn announce(link: &Link) -> Result<()> {
-    let (ended, held) = io::pipe()?;
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["unprotected", "--pid", &std::process::id().to_string(), "--api"]);
     command.arg(std::path::absolute(&link.api)?).args(["--", &link.name]);
-    command.stdin(ended).stdout(Stdio::null());
+    command.stdin(Stdio::null()).stdout(Stdio::null());
     ensure!(
         signals::with_exit_statuses(|| foster::status_of(&mut command))?.success(),
         "its sidecar failed"
     );
-    // Without it, the gap only ends too early if the server becomes a daemon.
-    if let Ok(held) = fcntl_dupfd_cloexec(held, FIRST_DESCRIPTOR) {
-        fcntl_setfd(&held, FdFlags::empty())?;
-        _ = held.into_raw_fd();
-    }
-    Ok(())
+    let limit = Rlimit { current: Some(mark(std::process::id())), ..getrlimit(Resource::Locks) };
+    setrlimit(Resource::Locks, limit).context("its limit on file locks must be unlimited")
+}
+
+/// The limit on file locks by which the server's processes are known. Linux ignores that limit, and shows it to every
+/// user. Unlike a descriptor, a session or the environment, it survives all that a process does to become a daemon.
+fn mark(first_process: u32) -> u64 {
+    (1 << 40) + u64::from(first_process)
+}
+
+/// Returns the folder in `/proc` of a running process that has this mark.
+fn find_marked(mark: u64) -> Option<File> {
+    let mark = mark.to_string();
+    fs::read_dir("/proc").ok()?.flatten().find_map(|entry| {
+        let process = File::open(entry.path()).ok()?;
+        let limits = fs::read_to_string(entry.path().join("limits")).ok()?;
+        let limit = limits.lines().find_map(|line| line.strip_prefix("Max file locks"))?;
+        (limit.split_whitespace().next()? == mark && is_running(&process)).then_some(process)
+    })
+}
+
+/// An ended process has no executable, even before its parent has waited for it.
+fn is_running(process: &File) -> bool {
+    !matches!(rustix::fs::readlinkat(process, "exe", []), Err(Errno::NOENT | Errno::SRCH))
 }
 
 impl Unprotected {
-    /// Returns once the server's first process has ended, and so has every other that kept the pipe open.
+    /// Returns once the server's first process has ended, and so has every process that came from it.
     pub fn run(self) -> Result<()> {
         close_inherited_descriptors();
-        let mut pipe = std::fs::File::from(io::stdin().as_fd().try_clone_to_owned()?);
         // This folder stands for that process alone, even once another has its id.
-        let process = std::fs::File::open(format!("/proc/{}", self.pid))?;
+        let mut watched = Some(File::open(format!("/proc/{}", self.pid))?);
+        let mark = mark(self.pid);
         SigSet::all().thread_block()?;
         detach(|| _ = nix::sys::prctl::set_name(c"cordon-sidecar"))?;
         thread::spawn(move || {
@@ -68,11 +83,12 @@ impl Unprotected {
                 thread::sleep(LOOK_EVERY);
             }
         });
-        io::copy(&mut pipe, &mut io::sink())?;
-        // An ended process has no executable, even before its parent has waited for it.
-        let is_gone = |error| error == rustix::io::Errno::NOENT || error == rustix::io::Errno::SRCH;
-        while !rustix::fs::readlinkat(&process, "exe", []).is_err_and(is_gone) {
-            thread::sleep(LOOK_EVERY);
+        while let Some(process) = watched {
+            while is_running(&process) {
+                thread::sleep(LOOK_EVERY);
+            }
+            // One search can miss a process that forks and ends during it.
+            watched = find_marked(mark).or_else(|| find_marked(mark));
         }
         Ok(())
     }
