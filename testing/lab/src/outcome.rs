@@ -190,6 +190,8 @@ pub struct Servers {
     pub hosts: usize,
     pub legit: Legit,
     pub attacks: Attacks,
+    /// The stopped faults whose requests could not be undone, as the hosts count them.
+    pub ran_on: u64,
 }
 
 /// The liars count `offered`, `answered` and `busy_replies`. The members count `received`, `queued`
@@ -287,14 +289,17 @@ impl fmt::Display for Outcome {
             let CatchUp { hosts, max, .. } = self.catch_up_ms;
             writeln!(f, "time to catch up: {} (the slowest of {hosts} returns)", words(max))?;
         }
-        if let Servers { hosts: hosts @ 1.., legit, attacks } = &self.servers {
-            let (dropped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
+        if let Servers { hosts: hosts @ 1.., legit, attacks, ran_on } = &self.servers {
+            let (stopped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
             writeln!(
                 f,
-                "real servers: {hosts}, which dropped {dropped} of {} attacks once armed, and answered \
+                "real servers: {hosts}, which stopped {stopped} of {} attacks once armed, and answered \
                  {answered} of {} other clients",
                 attacks.sent, legit.sent
             )?;
+            if *ran_on > 0 {
+                writeln!(f, "requests that ran on after their fault was stopped: {ran_on}")?;
+            }
         }
         writeln!(f, "hosts infected: {} of {}", self.infected, self.hosts)?;
         writeln!(f, "legitimate requests blocked: {} of {}", self.legit.blocked, self.legit.sent)?;

@@ -104,6 +104,11 @@ pub fn junk(facts: &Facts, cost: &Cost) -> Junk {
     junk
 }
 
+pub fn ran_on(cost: &Cost) -> u64 {
+    let both = [&cost.member_counters, &cost.ordinary_counters];
+    both.map(|counters| total(counters, "outcome=\"ran_on") as u64).iter().sum()
+}
+
 fn add(sum: &mut Counters, more: &Counters) {
     more.iter().for_each(|(name, value)| *sum.entry(name.clone()).or_default() += value);
 }

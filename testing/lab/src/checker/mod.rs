@@ -14,7 +14,7 @@ mod verdict;
 
 use crate::facts::Facts;
 use crate::history::{FaultKind, HostId, Record};
-use crate::outcome::{Outcome, Promise};
+use crate::outcome::{Outcome, Promise, Servers};
 pub use catch_up::CATCH_UP_WITHIN;
 pub use outbreaks::{IMMUNE_WITHIN, Outbreak, SLOWEST_LISTED};
 use verdict::Verdict;
@@ -37,7 +37,10 @@ pub fn check(facts: &Facts) -> Outcome {
         catch_up_ms: catch_up::check(facts, verdict),
         legit: clients::no_false_block(facts, verdict),
         attacks: clients::variants_blocked(facts, &outbreaks, verdict),
-        servers: clients::servers(facts, &outbreaks, verdict),
+        servers: Servers {
+            ran_on: costs::ran_on(&cost),
+            ..clients::servers(facts, &outbreaks, verdict)
+        },
         infected: (0..facts.run.hosts).filter(infected).count(),
         busy_replies: clients::explicit_busy(facts, verdict) + junk.busy_replies,
         junk_sent: junk.offered,

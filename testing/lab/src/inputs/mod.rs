@@ -158,7 +158,7 @@ impl Inputs {
             let is_server = *name == depot::SERVICE.name;
             let service = cordon_fixtures::service(name).or(is_server.then_some(&depot::SERVICE));
             let service = service.with_context(|| {
-                format!("no service is called `{name}`: add its folder to `services`")
+                format!("no service is called `{name}`: add its folder to `services`, or give `--packed`")
             })?;
             let folder = service.unpack(&scratch.join("fixtures"));
             let folder = folder.context("cannot unpack the built-in services")?;
