@@ -174,6 +174,16 @@ pub enum Record {
     Rotation {
         error: Option<String>,
     },
+    /// `cordon upgrade` was started at `t`.
+    Deploy {
+        took_us: Micros,
+        error: Option<String>,
+    },
+    /// What this machine's hosts have in their `data` at the end.
+    Disk {
+        eligible_max_kb: u64,
+        others_max_kb: u64,
+    },
     Audit {
         problems: Vec<String>,
     },

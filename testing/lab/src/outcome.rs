@@ -73,6 +73,7 @@ pub struct Outcome {
     pub signatures: usize,
     pub certificates: u64,
     pub epochs: usize,
+    pub deploys: Deploys,
     /// Whether the audit verified the certificates' seals. It needs a reachable quorum.
     pub audited: bool,
     pub run: Run,
@@ -194,6 +195,13 @@ pub struct Servers {
     pub ran_on: u64,
 }
 
+#[derive(Debug, Default, Serialize)]
+pub struct Deploys {
+    /// How long each `cordon upgrade` took that succeeded.
+    pub took_ms: Vec<f64>,
+    pub failures: Vec<String>,
+}
+
 /// The liars count `offered`, `answered` and `busy_replies`. The members count `received`, `queued`
 /// and `refused`, which include true reports.
 #[derive(Debug, Default, Serialize)]
@@ -224,6 +232,9 @@ pub struct Cost {
     pub member_peak_mb: f64,
     pub ordinary_peak_mb: f64,
     pub lab_peak_mb: f64,
+    /// The largest `data` of an eligible host, and of any other. Builds that the lab supplied are not in it.
+    pub eligible_disk_mb: f64,
+    pub others_disk_mb: f64,
     pub packets_per_host: f64,
     /// A bound on how wrong a time from another machine can be.
     pub clock_error_ms: f64,
@@ -300,6 +311,17 @@ impl fmt::Display for Outcome {
             if *ran_on > 0 {
                 writeln!(f, "requests that ran on after their fault was stopped: {ran_on}")?;
             }
+        }
+        self.deploys.failures.iter().try_for_each(|it| writeln!(f, "A DEPLOY FAILED: {it}"))?;
+        if let Some(slowest) = self.deploys.took_ms.iter().copied().reduce(f64::max) {
+            let Cost { ordinary_peak_mb, member_peak_mb, others_disk_mb, .. } = self.cost;
+            writeln!(
+                f,
+                "deploys: {}, the slowest in {}; the most memory: {member_peak_mb:.0} MB for a member and \
+                 {ordinary_peak_mb:.0} for another host; the most disk: {others_disk_mb:.0} MB for one that is not eligible",
+                self.deploys.took_ms.len(),
+                words(Some(slowest))
+            )?;
         }
         writeln!(f, "hosts infected: {} of {}", self.infected, self.hosts)?;
         writeln!(f, "legitimate requests blocked: {} of {}", self.legit.blocked, self.legit.sent)?;

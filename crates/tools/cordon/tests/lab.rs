@@ -110,6 +110,21 @@ fn an_attack_on_a_packed_server_is_timed_until_all_are_armed_and_every_wrong_ans
 }
 
 #[test]
+fn hosts_that_start_with_no_build_are_protected_before_and_after_a_deploy() {
+    let fleet = "hosts = 8\nfit = true\neligible = 4\ndetectors = 1\ncopies = { services = 2, ballast_mb = 1 }\n";
+    let result = play_on(
+        fleet,
+        2,
+        r#"{ at = "0s", do = "deploy", service = "depot-*" },
+           { at = "0s", every = "2s", times = 2, do = "outbreak", service = "depot-*", bug = "long-value", reporters = 1 }"#,
+    );
+    let services = [0, 1].map(|it| result["outbreaks"][it]["service"].as_str().unwrap());
+    assert_eq!(services, ["depot-0", "depot-1"]);
+    assert_eq!(result["deploys"]["took_ms"].as_array().unwrap().len(), 1, "{}", result["deploys"]);
+    assert!(result["cost"]["others_disk_mb"].as_f64() > Some(2.0), "{}", result["cost"]);
+}
+
+#[test]
 fn a_second_worm_is_listed_though_a_guard_reports_it_first() {
     let result = play(
         3,

@@ -50,6 +50,7 @@ pub fn check(facts: &Facts) -> Outcome {
         breaches: verdict.take(),
         untested: Vec::new(),
         run: facts.run.clone(),
+        deploys: costs::deploys(facts),
         epochs: facts.faults.committees.len(),
         audited: facts.lines.iter().any(|line| matches!(line.record, Record::Audit { .. })),
         junk,

@@ -198,7 +198,14 @@ impl Coordinator {
                 let machine = machine.clone();
                 self.machine.tasks.spawn(async move {
                     machine.sleep_until(at).await;
-                    rotate(&machine).await;
+                    machine.rotate().await;
+                });
+            }
+            Action::Deploy(deploy) => {
+                let (machine, service) = (machine.clone(), deploy.service.clone());
+                self.machine.tasks.spawn(async move {
+                    machine.sleep_until(at).await;
+                    machine.deploy(step, &service).await;
                 });
             }
             Action::Backlog(backlog) => {
@@ -267,7 +274,7 @@ impl Coordinator {
             }
             for _ in share(backlog.rotations, wave)..share(backlog.rotations, wave + 1) {
                 let epoch = self.state.view.epoch;
-                rotate(&machine).await;
+                machine.rotate().await;
                 let seated = |observations: &Observations| observations.view.epoch > epoch;
                 let seated = self.wait_until(machine.now() + WAVE_PATIENCE, seated).await?;
                 ensure!(
@@ -369,19 +376,4 @@ impl Coordinator {
         self.state.apply(&event, &self.machine.scenario);
         self.machine.link.events.push(event);
     }
-}
-
-/// Has the operator rotate the committee. A failure is recorded, but breaks no promise by itself,
-/// because the committee may have no quorum.
-async fn rotate(machine: &Machine) {
-    // Hosts reply to the address that the operator used last, so only one session may run at a
-    // time.
-    static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
-    let _turn = TURN.lock().await;
-    if machine.state.lock().finished {
-        return;
-    }
-    let (config, asked) = (machine.fleet.layout.operator(), machine.now());
-    let rotated = crate::blocking(|| operator::rotate(&config)).await;
-    machine.record_at(asked, Record::Rotation { error: rotated.err().map(|e| format!("{e:#}")) });
 }

@@ -158,7 +158,7 @@ impl Executor {
             Action::Outbreak(_) | Action::Backlog(_) | Action::Rotate(_) => {
                 return self.mark_disks();
             }
-            Action::Traffic(_) => return,
+            Action::Traffic(_) | Action::Deploy(_) => return,
         };
         if kind.stops_answers() {
             let stopper =

@@ -8,6 +8,7 @@
 //! | Where | Modules | Purpose |
 //! |---|---|---|
 //! | Place 0 | `coordinator`, `selection` | Decide when each step starts, and on which hosts |
+//! | | `operations` | Rotate the committee and deploy builds, as the operator |
 //! | | `observations`, `progress` | Summarise the history so far, and show it to the user |
 //! | Every machine | `machine`, `state`, `plan` | Hold the fleet, the faults in force, and each step's bugs |
 //! | | `executor`, `roles`, `stop_hosts` | Start and end faults |
@@ -31,6 +32,7 @@ mod link;
 mod machine;
 mod meter;
 mod observations;
+mod operations;
 mod plan;
 mod progress;
 mod reader;
@@ -57,7 +59,7 @@ use crate::breakdown::Breakdown;
 use crate::facts::Facts;
 use crate::fleet::{self, Fleet, layout::Layout, servers::Servers};
 use crate::history::{self, Record};
-use crate::inputs::Inputs;
+use crate::inputs::{Inputs, copies};
 use crate::scenario::Scenario;
 use coordinator::Coordinator;
 use executor::Executor;
@@ -147,6 +149,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     let named = Plan::services(&scenario);
     let packed = scenario.packed.iter().flat_map(|dir| named.iter().map(|name| dir.join(name)));
     let dirs = scenario.services.iter().cloned().chain(packed.filter(|it| it.is_dir()));
+    let dirs = dirs.chain(copies::make_all(&scenario, &layout.shared())?);
     let inputs = Inputs::load(&Vec::from_iter(dirs), &named, &layout.shared())?;
     let servers = local_servers(&scenario, &inputs, &layout)?;
     let mut plan = Plan::new(&scenario, &inputs)?;

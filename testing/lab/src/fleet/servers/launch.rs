@@ -43,11 +43,12 @@ pub struct Launch<'a> {
 }
 
 impl Launch<'_> {
-    /// Makes the server's folder afresh. Programs and libraries stay behind, so that all servers share their pages.
+    /// Makes the server's folder afresh, without hidden files. Programs and libraries stay behind, so that all servers share their pages.
     pub fn furnish(&self) -> Result<()> {
         let Recipe { dir, port_in, writable, .. } = self.recipe;
         let is_wanted = |path: &Path| {
-            !NOT_FOR_THE_SERVER.iter().any(|it| path == dir.join(it)) && !is_elf(path)
+            let is_hidden = path.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.');
+            !NOT_FOR_THE_SERVER.iter().any(|it| path == dir.join(it)) && !is_hidden && !is_elf(path)
         };
         _ = fs::remove_dir_all(&self.folder);
         copy_folder(dir, &self.folder, &is_wanted)?;
