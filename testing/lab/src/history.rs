@@ -150,17 +150,20 @@ pub enum Record {
     },
     Delivery(Delivery),
     /// At `t`, the host's real server had every signature that the host enforced, the outbreak's included.
-    /// The other times are when that server's last report, and then its recording, reached the agent.
     Armed {
         outbreak: u32,
         host: HostId,
-        reported: Option<Micros>,
-        recorded: Option<Micros>,
     },
     /// The lab gave up waiting for that.
     Unarmed {
         outbreak: u32,
         host: HostId,
+    },
+    /// At `t` the attacked detector's report reached its agent, and at `recorded` the recording did.
+    Report {
+        outbreak: u32,
+        host: HostId,
+        recorded: Micros,
     },
     Cores {
         samples: Vec<CoreSample>,

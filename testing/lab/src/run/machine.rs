@@ -74,7 +74,7 @@ impl Machine {
 
     /// Sends `input` to a host's server if it runs one, and otherwise shows it to the host's guard.
     pub async fn check(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
-        match self.send_to_server(host, purpose, input).await {
+        match self.send_to_server(host, purpose, input, drop).await {
             Some((_, call)) => call.reply,
             None => self.check_at_guard(host, purpose, input).await,
         }
@@ -90,9 +90,11 @@ impl Machine {
         host: HostId,
         purpose: Purpose,
         input: &Input,
+        on_sent: impl Fn(i64),
     ) -> Option<(Micros, Call)> {
         let is_attack = purpose != Purpose::Legit;
-        let (sent, served) = self.servers.send(&self.fleet, host, input, is_attack).await?;
+        let (sent, served) =
+            self.servers.send(&self.fleet, host, input, is_attack, on_sent).await?;
         let sent = self.link.recorder.clock.at(sent);
         let reply = match (served, is_attack) {
             (Served::Answered, _) | (Served::Broke, true) => Reply::Allow,

@@ -111,18 +111,23 @@ impl Servers {
     }
 
     /// Returns the wall time at which the input's last message was sent, and what became of it. It is
-    /// `None` if the host runs no such server.
+    /// `None` if the host runs no such server. `on_sent` is given that time at once.
     pub async fn send(
         &self,
         fleet: &Fleet,
         host: HostId,
         input: &Input,
         is_attack: bool,
+        on_sent: impl Fn(i64),
     ) -> Option<(i64, Served)> {
         let server = self.get(input.service(), host)?;
         let mut slot = server.running.lock().await;
         let mut sent = crate::wall_us();
-        let exchange = server.exchange(fleet, slot.as_mut()?, input, is_attack, &mut sent);
+        let before_last = || {
+            sent = crate::wall_us();
+            on_sent(sent);
+        };
+        let exchange = server.exchange(fleet, slot.as_mut()?, input, is_attack, before_last);
         let served = timeout(PATIENCE, exchange).await.ok().and_then(Result::ok);
         let served = served.unwrap_or(Served::Broke);
         let is_corrupt = is_attack && served == Served::Answered && !server.is_detector;
@@ -218,12 +223,12 @@ impl Server {
         running: &mut Running,
         input: &Input,
         is_attack: bool,
-        sent: &mut i64,
+        before_last: impl FnMut(),
     ) -> io::Result<Served> {
         if let Some(attacked) = running.attacked.filter(|_| is_attack) {
             sleep(BETWEEN_ATTACKS.saturating_sub(attacked.elapsed())).await;
         }
-        let first = self.play(running, input, || *sent = crate::wall_us()).await?;
+        let first = self.play(running, input, before_last).await?;
         let lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count();
         let is_stopped = if self.recipe.answers_each_line {
             lines(&first.replies) != lines(&input.bytes)
