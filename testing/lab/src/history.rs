@@ -222,12 +222,32 @@ pub enum Record {
         busy_replies: u64,
         other: u64,
     },
+    LostServer(LostServer),
+    /// The run went on without this place, which had failed or gone silent. Its hosts count for nothing.
+    LeftOut {
+        place: u32,
+        why: String,
+    },
     /// This machine could not go on.
     Failed {
         error: String,
     },
     /// This machine's history is complete.
     Finished {},
+}
+
+/// A real server that would not start, or that broke. Its host is asked through its guard from then on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostServer {
+    pub service: String,
+    pub host: HostId,
+    pub why: String,
+}
+
+impl fmt::Display for LostServer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "host {}'s server of `{}` {}", self.host, self.service, self.why)
+    }
 }
 
 /// What a core can spend its time on. Sending counts as programs and the kernel.

@@ -63,6 +63,8 @@ pub struct Outcome {
     pub breaches: BTreeMap<Promise, Breaches>,
     /// The promises that are true in `promises` only because the run gave them no chance to break.
     pub untested: Vec<Promise>,
+    /// The servers and machines that the run had to do without.
+    pub losses: Vec<String>,
     pub catch_up_ms: CatchUp,
     pub legit: Legit,
     pub attacks: Attacks,
@@ -283,6 +285,9 @@ impl fmt::Display for Outcome {
         for (promise, breaches) in &self.breaches {
             writeln!(f, "BROKEN: {promise:?}, {} times", breaches.count)?;
             breaches.first.iter().try_for_each(|text| writeln!(f, "  {text}"))?;
+        }
+        if let [first, ..] = &self.losses[..] {
+            writeln!(f, "SERVERS OR MACHINES LOST: {}. The first: {first}", self.losses.len())?;
         }
         if self.held() {
             writeln!(

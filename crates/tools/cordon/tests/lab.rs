@@ -40,7 +40,7 @@ fn eventually(what: &str, mut done: impl FnMut() -> bool) {
 /// process uses.
 fn instance(dir: &Path, test: u8, place: u8, options: &str) -> Child {
     let [_, a, b, c] = std::process::id().to_be_bytes();
-    let address = |place: u8| format!("127.{}.{b}.{c}", 1 + 3 * (3 * (a % 28) + test) + place);
+    let address = |place: u8| format!("127.{}.{b}.{c}", 1 + 3 * (3 * (a % 14) + test) + place);
     let machines = [0, 1, 2].map(address).join(",");
     let arguments = format!("--out out{place} --machines {machines} --place {place} {options}");
     cordon(dir, &format!("lab run s.toml {arguments}")).spawn().unwrap()
@@ -222,6 +222,27 @@ fn a_machine_that_goes_on_to_its_next_run_waits_for_place_0() {
     });
     assert!(outputs.as_flattened().iter().all(|it| it.status.code() < Some(2)), "{outputs:?}");
     assert_eq!(safe_and_live(&dir.path().join("out0"), &outputs[0][1])["run"]["seed"], 2);
+}
+
+#[test]
+fn a_large_run_that_loses_a_machine_still_writes_its_result_and_exits_with_2() {
+    let dir = scenario(2, r#"{ at = "1s", do = "outbreak", reporters = 12 }"#);
+    let [_, a, b, c] = std::process::id().to_be_bytes();
+    let machines =
+        Vec::from_iter((0..12).map(|place| format!("127.{}.{b}.{c}", 130 + 12 * (a % 10) + place)));
+    let start = |place| {
+        let arguments =
+            format!("--out out{place} --machines {} --place {place}", machines.join(","));
+        cordon(dir.path(), &format!("lab run s.toml {arguments}")).spawn().unwrap()
+    };
+    let mut labs = Vec::from_iter((0..12).map(start));
+    let mut said = BufReader::new(labs[0].stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("every host is ready")));
+    signal("INT", labs[11].id());
+    assert!(labs.iter_mut().all(|lab| lab.wait().unwrap().code() == Some(2)));
+    let result = common::json(&dir.path().join("out0/result.json"));
+    assert!(result["losses"][0].as_str().unwrap().contains("place 11"), "{result}");
+    assert_eq!(result["outbreaks"][0]["installed"], 22);
 }
 
 #[test]

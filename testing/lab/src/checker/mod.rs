@@ -49,6 +49,7 @@ pub fn check(facts: &Facts) -> Outcome {
         promises: Promise::ALL.map(|p| (p, verdict.holds(p))).into(),
         breaches: verdict.take(),
         untested: Vec::new(),
+        losses: facts.lines.iter().filter_map(|line| loss(&line.record)).collect(),
         run: facts.run.clone(),
         deploys: costs::deploys(facts),
         epochs: facts.faults.committees.len(),
@@ -60,6 +61,14 @@ pub fn check(facts: &Facts) -> Outcome {
         |promise: &Promise| outcome.promises[promise] && !was_tested(*promise, facts, &outcome);
     outcome.untested = Promise::ALL.into_iter().filter(is_untested).collect();
     outcome
+}
+
+fn loss(record: &Record) -> Option<String> {
+    match record {
+        Record::LostServer(server) => Some(server.to_string()),
+        Record::LeftOut { place, why } => Some(format!("place {place} was left out: {why}")),
+        _ => None,
+    }
 }
 
 /// Whether the run held anything that could have broken `promise`.

@@ -55,12 +55,12 @@ impl<'a> Facts<'a> {
                 Record::Check { call } => checks.push((line.t, call)),
                 Record::Delivery(it) => drop(deliveries.insert((it.outbreak, it.host), it)),
                 &Record::Armed { outbreak, host } => {
-                    drop(armed.insert((outbreak, host), Some(line.t)))
+                    _ = armed.insert((outbreak, host), Some(line.t))
                 }
                 &Record::Report { outbreak, host, recorded } => {
                     reports.entry((outbreak, host)).or_insert([line.t, recorded]);
                 }
-                &Record::Unarmed { outbreak, host } => drop(armed.insert((outbreak, host), None)),
+                &Record::Unarmed { outbreak, host } => _ = armed.insert((outbreak, host), None),
                 _ => {}
             }
         }

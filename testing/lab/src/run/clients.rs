@@ -13,7 +13,9 @@ use super::clock::micros;
 use super::machine::Machine;
 use super::reader::{Depth, sweep};
 use super::state::{Harm, RunState};
-use crate::history::{Call, Cause, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND};
+use crate::history::{
+    Call, Cause, FaultKind, HostId, LostServer, Micros, Purpose, Record, Reply, SECOND,
+};
 use crate::inputs::Input;
 use crate::scenario::event;
 
@@ -76,8 +78,9 @@ impl Machine {
                 self.record_at(sent, Record::Detection { call, needs });
             }
             None => {
-                let error = format!("host {host}'s detector of `{}` is gone", input.service());
-                self.record(Record::Failed { error });
+                let (service, why) =
+                    (input.service().into(), format!("was gone, so {} was not sent", input.name));
+                self.record(Record::LostServer(LostServer { service, host, why }));
             }
         }
     }

@@ -48,7 +48,7 @@ mod stragglers;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cordon_control_block::Arrivals;
@@ -73,6 +73,8 @@ const HISTORY: &str = "history.jsonl";
 
 /// Time for the last message to cross the link before this process exits.
 const LINGER: Duration = Duration::from_millis(500);
+/// Place 0 waits this long for a machine to hear that the run is over. One that missed it would wait for minutes.
+const FAREWELL: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args, Default)]
 pub struct Options {
@@ -142,6 +144,7 @@ fn resolve(machines: &[String]) -> Result<Vec<Ipv4Addr>> {
 }
 
 fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<Machine>> {
+    let started = Instant::now();
     // Remove an earlier run's results, so that they cannot be mistaken for this run's.
     for stale in ["result.json", "report.html", "time.md", "time.json"] {
         let _ = std::fs::remove_file(options.out.join(stale));
@@ -171,6 +174,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         format!("{} {} {} {:?}", fleet.id, scenario.text, options.outside_faults, plan.wanted);
     let fingerprint = blake3::hash(agreed.as_bytes()).to_string();
     let machine = Machine {
+        started,
         link: Arc::new(Link::new(recorder, fleet.layout.machines(), fingerprint)),
         state: Mutex::new(RunState::new(scenario.hosts)),
         servers,
@@ -187,6 +191,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         arrivals,
     };
     machine.set_network_conditions(true);
+    machine.say("it is prepared, and joins the others");
     Ok(Arc::new(machine))
 }
 
@@ -239,6 +244,14 @@ async fn run_machine(
         _ if place == 0 => {
             let held = held.as_ref().copied().map_err(|error| format!("{error:#}"));
             link.events.push(RunEvent::Over { held });
+            let (since, clock) = (Instant::now(), &link.recorder.clock);
+            let is_there = |peer: &link::Peer| {
+                !peer.has_left
+                    && peer.heard.is_some_and(|at| clock.now() - at < clock::micros(FAREWELL))
+            };
+            while since.elapsed() < FAREWELL && link.peers.lock().iter().any(is_there) {
+                sleep(Duration::from_millis(10)).await;
+            }
         }
         Err(error) => link.recorder.record(Record::Failed { error: format!("{error:#}") }),
         Ok(_) => return held,
@@ -248,13 +261,15 @@ async fn run_machine(
 }
 
 async fn coordinate(machine: Arc<Machine>, out: &Path) -> Result<bool> {
-    Coordinator::new(machine.clone()).coordinate().await?;
+    let left_out = Coordinator::new(machine.clone()).coordinate().await?;
     let out = out.to_owned();
     tokio::task::spawn_blocking(move || {
         machine.servers.processes.close();
         machine.fleet.processes.close();
         machine.link.recorder.flush()?;
-        write_result(&out)
+        let held = write_result(&out)?;
+        ensure!(left_out.is_empty(), "the result leaves out places {left_out:?}, which failed");
+        Ok(held)
     })
     .await?
 }
