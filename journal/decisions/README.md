@@ -158,6 +158,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Timing 40,000 hosts](lab-measuring.md): each host notes its own time, and the lab reads it afterwards.
 - [One scenario on many machines](lab-many-machines.md): how the lab's instances agree on faults and on clocks.
 - [The lab, once hosts enforce before the log](lab-confirm-first.md): timing the two apart, and finding out why a host was late.
+- [The benchmark starts at the attack](real-path-benchmark.md): real servers in the lab, and where the time went.
 - [The audit](independent-audit.md): a second checker in Python that shares nothing with the code.
 - [One name for a bug](one-name-for-a-bug.md): how an import compares two logs whose builds name a bug differently.
 - [Promises that seem to conflict](promises-that-seem-to-conflict.md): which statement stands, and whether the code keeps it.

@@ -1046,3 +1046,14 @@ All of these await a second reader.
 | replay-11's expected failure in `minimising.rs` must now pass. A new one shows what is left: a word of two letters | Awaiting a second reader |
 | `value_of_a_checked_form.py` asserts that punctuation is overwritten, and expects a failure for check digits | Awaiting a second reader |
 | `short_token_that_speeds_the_fault.py` looks for a token's first three bytes only in the transcript, and for the whole token in all of the export. It had found three bytes by chance in the compressed build, 108 KB before a transcript that held only zeroes and filler | Awaiting a second reader |
+
+## Changes for real servers in the lab
+
+| Change | Verdict |
+|---|---|
+| The checker also breaks `deadline` for a server that is not armed in time, and for an attack that passes once its server has said that it is armed | Awaiting a second reader |
+| The lab releases every bug that a variant trips, and no longer only the names that cover them. This ends the false alarm of "never released" | Awaiting a second reader |
+| An outbreak that attacks a detector probes its eight guards once they enforce, and tests every real server at the deadline in place of 64 guards. Other outbreaks are probed as before | Awaiting a second reader |
+| A real server's variants that have another first fault than the detector's are all unseen | Awaiting a second reader |
+| A run of ten machines or more goes on without one that fails, and still exits with 2. A machine fails after 90 s of silence, where it did after 60 | Awaiting a second reader |
+| An example's trial times only a signature that its detector has submitted since the attack | Awaiting a second reader |
