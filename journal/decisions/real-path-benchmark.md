@@ -63,4 +63,5 @@ These are processor times of 0.3.0 on a busy machine, from one run each. The ros
 | Each machine derives every host's keys | 4.3 s | 49 s, and 190 MB |
 | One host's first six seconds | 34 ms | 164 ms, half of it in reading and hashing the roster |
 
+Checking a made-up history of 17 outbreaks took 6 s and 630 MB for 40,000 hosts, and 27 s and 2 GB for 500,000.
 With 1,200 hosts on four cores, the lab used 0.07 cores while its idle hosts used 1.4. Their start took 75 ms each, and left no work over.

@@ -18,8 +18,8 @@ const STRETCHES: [(Phase, &str); 8] = [
     (Phase::All, "arming"),
 ];
 
-const LEFT: f64 = 240.0;
-const WIDTH: f64 = 640.0;
+const LEFT: f64 = 270.0;
+const WIDTH: f64 = 610.0;
 
 pub fn sections(breakdown: &Breakdown) -> Markup {
     let figures = [phases(breakdown), None, Some(cores(breakdown)), None];
