@@ -939,24 +939,24 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | The two cases of a stuck engine hold its thread by `ptrace`; `datagram_before_its_note.py`, `feed.rs`, `event_log.rs`, `minimising.rs`, `machines.rs` | As strict |
 | `lost_end_lets_keys_back.py`, `override_misses_another_entry.py`, `rest_of_a_handshake.py` | Stricter |
 
-## Unread
+## Changes up to 53bc130f, read later
 
-No second reader has checked these.
-
-- 8a99f8a2 and e41079d8, which restore the TLS input, `-DCOUNTS` and SIGTERM.
-- 7856c45d: `no_enlargement_repeats_what_followed_a_reply_under_a_lock`, in `commits.c`, stores differently, to show what it guards.
-- 5d8ae8a8: the workers of `bank.c` end with their parent.
-- 2f6b28b3: the audit's list of bugs, `promises/bugs.py`.
-- The unit tests of the operator's `plan.rs` use new types, and `command_server` in `rig/servers.py` takes flags.
-- The request for the hello in `handshake_callbacks.py` became an expected failure, when that part of verdict-93's fix was undone.
-- The lab's `plan.rs` lets an earlier signature meet a covered need (lab-2), and `finds 0` in `commands.c` opens another file of `/proc`.
-- e1c14a91 restores the lab's wait of 6 s (W3) and two deleted tests (W6), and tightens the judge of B3 (W7) and the simulator's check of lifts (W8).
-- undo-114's scene moved to `scans.c`. The test of unloading in `programs.rs` no longer deletes the files itself.
-- `unknown_formats.md` relabels the roster as 3. The simulator's tests of core-3 and core-31 found their fleets with redraws.
-- `restore_by_two_operators.py`, `restore_keeps_lifts.py`, `upgrade_keeps_blocking.py` and `servers/upgrades.rs` no longer rely on record-138 or the import's hold.
-- `holding.rs` and clients-41's case send 9,000 checks in place of 300, to fill the larger queue.
-- `minimising.rs` expects a lone line to be overwritten. `unrecorded_ways_to_read.py` has `syscall` as a control. `rig/recordings.py` allows for a detector that has ended.
-- Three planted bugs were renewed for changed code. They apply, but were not run.
+| Change | Verdict |
+|---|---|
+| 8a99f8a2 and e41079d8 restore the TLS input, `-DCOUNTS` and SIGTERM | Stricter |
+| 7856c45d: `no_enlargement_repeats_what_followed_a_reply_under_a_lock`, in `commits.c`, stores differently | As strict. Its expectation is the same |
+| 5d8ae8a8: the workers of `bank.c` end with their parent | As strict. It only cleans up |
+| 2f6b28b3: the audit's list of bugs, `promises/bugs.py` | It judges no run. Its author's choice of rows was not checked one by one |
+| The unit tests of the operator's `plan.rs` use new types, and `command_server` in `rig/servers.py` takes flags | As strict |
+| The request for the hello in `handshake_callbacks.py` became an expected failure, when that part of verdict-93's fix was undone | **Looser then.** `skipped_hello_callback.py` must now pass |
+| The lab's `plan.rs` lets an earlier signature meet a covered need (lab-2), and `finds 0` in `commands.c` opens another file of `/proc` | The first is **looser, and accepted:** a covered bug gets no signature of its own, and its variants are still probed. The old file is still tried, as `finds 5` |
+| e1c14a91 restores the lab's wait of 6 s (W3) and two deleted tests (W6), and tightens the judge of B3 (W7) and the simulator's check of lifts (W8) | Stricter. B3 gives no verdict where it has not seen the committee, but more than f reporters are always demanded |
+| undo-114's scene moved to `scans.c`. The test of unloading in `programs.rs` no longer deletes the files itself | Stricter |
+| `unknown_formats.md` relabels the roster as 3. The simulator's tests of core-3 and core-31 found their fleets with redraws | As strict: format 2 had become a known one, and the test of one outage still has no redraws |
+| `restore_by_two_operators.py`, `restore_keeps_lifts.py`, `upgrade_keeps_blocking.py` and `servers/upgrades.rs` no longer rely on record-138 or the import's hold | As strict, but `upgrade_keeps_blocking.py` lost its control, which has since come back |
+| `holding.rs` and clients-41's case send 9,000 checks in place of 300, to fill the larger queue | As strict. They still assert that it filled, and the old load is now the control |
+| `minimising.rs` expects a lone line to be overwritten. `unrecorded_ways_to_read.py` has `syscall` as a control. `rig/recordings.py` allows for a detector that has ended | Stricter, stricter, and as strict |
+| Three planted bugs were renewed for changed code | They plant the same bugs, and every patch still applies. **They were not run** |
 
 ## Changes after 53bc130f
 
@@ -989,34 +989,37 @@ No second reader has checked these.
 
 | Change | Verdict |
 |---|---|
-| `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | Awaits a second reader |
-| `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | Awaits a second reader |
-| `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | Awaits a second reader |
+| `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | As strict. `detectors_come_first_then_slow_starters_and_then_the_last_used` has the rule, though no test now takes a slow server through both halves |
+| `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | As strict in what they expect. **Looser in their controls:** neither now shows that the host refuses the first input, so both would pass if it stopped refusing |
+| `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | As strict |
 ## Changes to containment's tests after 0.3.0
 
 | Change | Verdict |
 |---|---|
-| Five tests in `enlarging.rs` and `rewinding.rs` expect `RanOn`, not `Rewound`, for an enlarged block or a failed allocation. `attack_counts_once.py` and the examples' drivers count `ran_on` with `blocked`, as they did under one name | Awaiting a second reader |
+| Five tests in `enlarging.rs` and `rewinding.rs` expect `RanOn`, not `Rewound`, for an enlarged block or a failed allocation. `attack_counts_once.py` and the examples' drivers count `ran_on` with `blocked`, as they did under one name | As strict: each names one outcome, and `RanOn` is the true one. The drivers sum what they summed before, so their count of stopped attacks still includes those that were carried out |
 | The ceiling on ended workers in `differential.rs` fell from 134 to 123, which five runs in a row gave. No change of containment earned that: it was slack | Stricter |
-| The sidecar's puppet says that each stop was contained, since a stop is counted only then | Awaiting a second reader |
+| The sidecar's puppet says that each stop was contained, since a stop is counted only then | As strict |
 
 ## Changes for the rule on short reads
 
 | Change | Verdict |
 |---|---|
-| `containers.md` hands in `SHELF 24`, since `SHELF 16` is a short read | Awaiting a second reader |
-| `to_server.md` expects no signature for the saved detection of one byte, hands in a longer one, and then has the server stop the short variant. It no longer shows that a saved detection becomes a transcript | Awaiting a second reader |
+| `containers.md` hands in `SHELF 24`, since `SHELF 16` is a short read | As strict. The test is about containers, and any exploit serves |
+| `to_server.md` expects no signature for the saved detection of one byte, hands in a longer one, and then has the server stop the short variant. It no longer shows that a saved detection becomes a transcript | Stricter on short variants, but **a test was lost:** that a harness's saved detection is signed on the server that replaces it. It needs a sample with a longer fault |
 
 ## Changes for real TLS, and for what is recorded
 
 | Change | Verdict |
 |---|---|
-| `tls_that_is_not_followed.py` must now pass. `recording.rs` expects the note for TLS 1.2. The replay's test server has a certificate, which a real handshake needs | Awaiting a second reader |
-| `pushed_out_of_the_recording.py` now needs a flood of the attack's own kind to fail, and its old trigger is its control. `echoes.c` also reads through `syscall` | Awaiting a second reader |
+| `tls_that_is_not_followed.py` must now pass. `recording.rs` expects the note for TLS 1.2. The replay's test server has a certificate, which a real handshake needs | Stricter |
+| `pushed_out_of_the_recording.py` now needs a flood of the attack's own kind to fail, and its old trigger is its control. `echoes.c` also reads through `syscall` | Stricter. `echoes.c` keeps a plain `recvfrom`, but no longer reads a back end with `read` |
 
 ## Changes for an import that only fills in
 
-All of these await a second reader.
+A second reader found these as strict about the state that the fleet ends in. They are **looser about how it gets there,** as the new rule is:
+`follow` gives whatever commands are printed, up to three times over, so it would not notice a conflict that an import could have filled in.
+`lost_signature_of_a_renamed_bug.py` has lost its expectation that the evidence is found, which `conflicts` now asserts.
+`import_of_a_lost_end.py` ignores the exit codes of the printed commands, and judges their effect.
 
 | Change | Why it is as strict |
 |---|---|
@@ -1027,33 +1030,44 @@ All of these await a second reader.
 | `run_becomes_only_a_program_that_it_can_protect` | It gives `--protected-only`, and also checks the process id and exit status of a stock program |
 | `a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet` | It still compares the whole log after an import, which no longer ends with a receipt |
 
+## Changes after 0.3.0 that their authors had not listed
+
+| Change | Verdict |
+|---|---|
+| `native_samples.md` runs on two releases' samples. It asks the leader for the log, and matches `entry 4…` and any name of a transcript | As strict. The entry's whole number is now compared with what the release showed |
+| The verdicts' and fixtures' tests ask `is_blank` where they asked `is_clean` | Stricter |
+| The expected failures of verdict-371, verdict-421, undo-405, undo-450, undo-451, tools-422 and tools-470 must now pass | Stricter |
+| `formats.rs` checks every release's list of formats | Stricter |
+| `confinement.rs`, the containment's `rig.rs` and the sidecar's `rig.rs` follow new names and files | As strict |
+| The audit's page counts a row with an open bug as broken, and `bugs.py` gives five more bugs their rows | Stricter |
+
 ## Changes with hashed pulses and the calm flood
 
 | Change | Verdict |
 |---|---|
-| The simulator's `daemon/flush.rs` again draws a time for the flush of every record, as it did before b1194e51 | Restored. Awaiting a second reader |
-| `is_paced` in the simulator's `deadlines.rs` allows seven more certificates, and the unit test of `pacing.rs` expects twelve gaps of 120 ms | Outdated by the shorter gaps in a burst. The rate in a stream is bounded as before. Awaiting a second reader |
-| `a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse` expects a hashed pulse, which a member follows with the sealed one | Awaiting a second reader |
-| The lab's bad relays and traitors swallow and garble hashed pulses too. The simulator's adversary spends preimages, in random runs and in `EVERY_TACTIC`. The audit's `Link.ask` passes over the new kinds, as it does over pulses | They only add. Awaiting a second reader |
-| `a_trickle_of_old_vouchers_does_not_put_off_a_handover` failed on its seed 2 once the random stream had moved. In 10 of 60 seeds the draw nominates the silent traitor, and the handover waits 2.7 s for its replacement. The other 50 took 200 ms at most | The test now tries 12 seeds, and judges those whose nominees are correct, with the same limit. Awaiting a second reader |
+| The simulator's `daemon/flush.rs` again draws a time for the flush of every record, as it did before b1194e51 | Restored. As strict |
+| `is_paced` in the simulator's `deadlines.rs` allows seven more certificates, and the unit test of `pacing.rs` expects twelve gaps of 120 ms | Outdated by the shorter gaps in a burst. The rate in a stream is bounded as before. **Looser by seven certificates, and accepted:** 12 gaps that are 180 ms shorter are 7.2 gaps of 300, so it is the new rule's own bound |
+| `a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse` expects a hashed pulse, which a member follows with the sealed one | As strict about the order. It now allows further messages at that moment |
+| The lab's bad relays and traitors swallow and garble hashed pulses too. The simulator's adversary spends preimages, in random runs and in `EVERY_TACTIC`. The audit's `Link.ask` passes over the new kinds, as it does over pulses | They only add. Stricter, though they change the run of every random seed |
+| `a_trickle_of_old_vouchers_does_not_put_off_a_handover` failed on its seed 2 once the random stream had moved. In 10 of 60 seeds the draw nominates the silent traitor, and the handover waits 2.7 s for its replacement. The other 50 took 200 ms at most | The test now tries 12 seeds, and judges those whose nominees are correct, with the same limit. **Changed after it failed, and accepted.** It held a replacement to a limit that was meant for the vouchers. The limit is the same, and at least as many seeds are judged. No test has a trickle during a replacement |
 
 ## Changes for the search in rounds
 
 | Change | Verdict |
 |---|---|
-| `nothing_is_played_ahead_if_a_request_makes_a_thread` is deleted, since such trials now run side by side until the host refuses one a thread. `token_under_a_limit_on_tasks.py` still checks the leak that it stood for | Awaiting a second reader |
-| `time_random_bytes_and_back_ends_stay_when_they_are_needed` expects `a000000001` for a spare number, and not `0000000001` | Awaiting a second reader |
-| replay-11's expected failure in `minimising.rs` must now pass. A new one shows what is left: a word of two letters | Awaiting a second reader |
-| `value_of_a_checked_form.py` asserts that punctuation is overwritten, and expects a failure for check digits | Awaiting a second reader |
-| `short_token_that_speeds_the_fault.py` looks for a token's first three bytes only in the transcript, and for the whole token in all of the export. It had found three bytes by chance in the compressed build, 108 KB before a transcript that held only zeroes and filler | Awaiting a second reader |
+| `nothing_is_played_ahead_if_a_request_makes_a_thread` is deleted, since such trials now run side by side until the host refuses one a thread. `token_under_a_limit_on_tasks.py` still checks the leak that it stood for | **Looser in CI.** That case runs only alone, so nothing in `scripts/check` has trials that run short of threads |
+| `time_random_bytes_and_back_ends_stay_when_they_are_needed` expects `a000000001` for a spare number, and not `0000000001` | Stricter: the stand-in shows less |
+| replay-11's expected failure in `minimising.rs` must now pass. A new one shows what is left: a word of two letters | Stricter |
+| `value_of_a_checked_form.py` asserts that punctuation is overwritten, and expects a failure for check digits | Stricter |
+| `short_token_that_speeds_the_fault.py` looks for a token's first three bytes only in the transcript, and for the whole token in all of the export. It had found three bytes by chance in the compressed build, 108 KB before a transcript that held only zeroes and filler | **Changed after it failed, and accepted.** The test was wrong, and its new control shows that it reads the right transcript |
 
 ## Changes for real servers in the lab
 
 | Change | Verdict |
 |---|---|
-| The checker also breaks `deadline` for a server that is not armed in time, and for an attack that passes once its server has said that it is armed | Awaiting a second reader |
-| The lab releases every bug that a variant trips, and no longer only the names that cover them. This ends the false alarm of "never released" | Awaiting a second reader |
-| An outbreak that attacks a detector probes its eight guards once they enforce, and tests every real server at the deadline in place of 64 guards. Other outbreaks are probed as before | Awaiting a second reader |
-| A real server's variants that have another first fault than the detector's are all unseen | Awaiting a second reader |
-| A run of ten machines or more goes on without one that fails, and still exits with 2. A machine fails after 90 s of silence, where it did after 60 | Awaiting a second reader |
-| An example's trial times only a signature that its detector has submitted since the attack | Awaiting a second reader |
+| The checker also breaks `deadline` for a server that is not armed in time, and for an attack that passes once its server has said that it is armed | Stricter |
+| The lab releases every bug that a variant trips, and no longer only the names that cover them. This ends the false alarm of "never released" | **Looser, and accepted.** Each further name is that of a fault which a variant really trips |
+| An outbreak that attacks a detector probes its eight guards once they enforce, and tests every real server at the deadline in place of 64 guards. Other outbreaks are probed as before | Stricter for servers, and **looser for guards** in such an outbreak. A host's own time is still checked from outside |
+| A real server's variants that have another first fault than the detector's are all unseen | As strict: those variants must still be stopped |
+| A run of ten machines or more goes on without one that fails, and still exits with 2. A machine fails after 90 s of silence, where it did after 60 | As strict, since such a run cannot pass. The longer silence is no promise's limit |
+| An example's trial times only a signature that its detector has submitted since the attack | Stricter |
