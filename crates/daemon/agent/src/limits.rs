@@ -434,6 +434,9 @@ pub const CORES_FOR_TWO_WARMERS: usize = 16;
 pub const SCRUB_EVERY: Duration = Duration::from_secs(3600);
 pub const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 
+/// A new build's sandbox runs for this long in any case, in which its budget decides whether it stays.
+pub const NEW_BUILD_STAYS: Duration = Duration::from_secs(2);
+
 /// A sandbox that a detector's notice has started waits this long for its replay, which is longer than most searches.
 pub const STANDBY_FOR: Duration = Duration::from_secs(30);
 

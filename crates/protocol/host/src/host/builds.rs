@@ -14,6 +14,11 @@ impl Host {
         self.storage.modules.needs()
     }
 
+    /// Whether the host has had every module that it needs, at some time since it caught up.
+    pub fn has_had_all_modules(&self) -> bool {
+        self.storage.modules.has_had_all
+    }
+
     pub fn is_fetching_modules(&self) -> bool {
         self.storage.modules.wants_any()
     }

@@ -95,7 +95,7 @@ pub(crate) struct Modules {
     /// The downloads whose turn it is. It is `None` if they must be chosen again at once.
     running: Option<Vec<Digest>>,
     /// Whether the host has had every module that it needs at some time since it caught up.
-    has_had_all: bool,
+    pub has_had_all: bool,
 }
 
 impl Modules {
