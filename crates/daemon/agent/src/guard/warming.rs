@@ -58,12 +58,15 @@ enum Work {
     Keep(Keep),
     /// Finds out what a program costs that has no room so far, since it may be slow enough to deserve some.
     Measure(Keep),
-    Scrub,
+    /// A build that is only stored has no unpacked copy to check, or one that may be deleted.
+    Scrub {
+        is_unpacked: bool,
+    },
 }
 
 impl Chore {
     pub fn is_scrub(&self) -> bool {
-        matches!(self.work, Work::Scrub)
+        matches!(self.work, Work::Scrub { .. })
     }
 }
 
@@ -125,11 +128,11 @@ impl Warming {
             let (last, _) = Some(state.scrubbed).filter(|it| now >= it.1 + pause)?;
             let next =
                 shares.iter().map(|it| it.0).min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
-            Some((next?, Work::Scrub))
+            Some((next?, Work::Scrub { is_unpacked: claims[next?].may_run(duties.is_member) }))
         };
         let (at, work) = change.or_else(scrub)?;
         let (module, program) = loaded[at].0.clone();
-        if let Work::Scrub = work {
+        if let Work::Scrub { .. } = work {
             state.scrubbed = (Some(module), now);
         }
         state.busy.insert(module);
@@ -159,9 +162,12 @@ impl Work {
             Self::Keep(level) => Urgency::Check.run(|| sandbox.keep(level)),
             Self::Measure(_) if sandbox.recall_cost() => Ok(()),
             Self::Measure(level) => start(Keep::Program).inspect_err(|_| _ = sandbox.keep(level)),
-            // It has never run here, and may not be unpacked.
-            Self::Scrub if sandbox.kept().cost.is_none() => Ok(()),
-            Self::Scrub => Urgency::Background.run(|| sandbox.scrub(SCRUB_EVERY / 2)),
+            Self::Scrub { is_unpacked: false } => Ok(()),
+            Self::Scrub { is_unpacked: true } => {
+                // This also marks the copy as in use, so that the cache keeps it.
+                Urgency::Check.run(|| sandbox.unpack())?;
+                Urgency::Background.run(|| sandbox.scrub(SCRUB_EVERY / 2))
+            }
         }
     }
 }
