@@ -44,6 +44,14 @@ macro_rules! replay {
 impl Program {
     /// Loads a build from its file. Whoever can write to `code_cache` can run code in this process.
     pub fn load(module: &Path, code_cache: &Path) -> Result<Program, Error> {
+        let program = Self::load_packed(module, code_cache)?;
+        // The first replay tries again if this fails.
+        program.native().map(Sandbox::unpack);
+        Ok(program)
+    }
+
+    /// The same for a build that may never be run here, so its files are not unpacked until then.
+    pub fn load_packed(module: &Path, code_cache: &Path) -> Result<Program, Error> {
         if let Some(digest) = digest_if_retired(module).map_err(Error::file(module))? {
             return Ok(Program(Kind::Retired { digest }));
         }

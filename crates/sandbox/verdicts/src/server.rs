@@ -48,7 +48,7 @@ impl Server {
         let head = |whole: Vec<u8>| Ok(Bundle::head(whole.into()).map_err(bad)?.into());
         let whole = fs::File::open(module).map_err(Error::file(module))?;
         let copy = TrustedCopy::of_part(module, code_cache, "head", head)?;
-        let (digest, cached_files) = (copy.digest(), with_note(copy.path().into()).to_vec());
+        let (digest, cached_files) = (copy.digest(), with_note(copy.path().into()));
         let bundle = Bundle::open_on_disk(Bytes::from_owner(copy), whole)
             .inspect_err(|_| cached_files.iter().for_each(|path| _ = fs::remove_file(path)))
             .map_err(bad)?;

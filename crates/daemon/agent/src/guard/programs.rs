@@ -225,7 +225,7 @@ impl Programs {
     }
 
     fn load_file(&self, module: &Module, path: PathBuf, vet: bool) -> Result<()> {
-        let program = Program::load(&path, &self.code_cache)?;
+        let program = Program::load_packed(&path, &self.code_cache)?;
         ensure!(program.digest() == module.digest.0, "{} is damaged", path.display());
         ensure!(
             program.is_retired() || program.name() == module.name,

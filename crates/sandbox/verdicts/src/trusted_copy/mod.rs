@@ -164,8 +164,9 @@ fn checked_hash(mut file: &File) -> Option<blake3::Hash> {
 }
 
 /// A file of the cache, and the notes about it.
-pub fn with_note(path: PathBuf) -> [PathBuf; 3] {
-    [resident::note(&path), source::note(&path), path]
+pub fn with_note(path: PathBuf) -> Vec<PathBuf> {
+    let source = Some(source::note(&path)).filter(|it| it.exists());
+    [resident::note(&path), path].into_iter().chain(source).collect()
 }
 
 /// Locks a file of the cache, which waits for any other host that is making or copying the same file.
