@@ -59,8 +59,43 @@ A detector that begins to make evidence sends `Standby` to its first wave of wit
 Members get it only in a fleet of over 16 builds. They have fewer all warm, and in a storm each detector's notice would reach them when they are busiest.
 A notice fetches nothing, and does not count as a use, so it pushes no other sandbox out. A witness takes it only from a host whose list it is on. Each start is charged twenty times its processor time, and at least 5 s. So liars get a twentieth of a core, and at worst they bring back the cold start.
 
+With 12 real hosts, none with room for a warm sandbox, a start-up of 150 ms and a search of about half a second, on crowded cores:
+
+| From the end of the search to f+1 reports, ms | Six outbreaks | Mean |
+|---|---|---|
+| No notice | 311, 474, 392, 326, 430, 343 | 379 |
+| With it | 231, 69, 279, 275, 193, 202 | 208 |
+
+With `depot` as it is, whose search is over in a moment, the two could not be told apart. The notice hides no more of the start-up than the search lasts.
+
+## Restarts and deploys
+
+A restart hashed every module, and looked through the whole cache for each, which is quadratic. The cache now notes which version of the file had the digest. A disk's own damage is found when the files are unpacked, or by the hourly check, and the module is then fetched again. Before, only a restart did that.
+A host that fetches a new build starts it before it says that it has it, so `cordon upgrade` returns with warm witnesses. With a start-up of 2 s, the first outbreak after a deploy took 0.31 s, where 0.3.0 took 2.2.
+
+## Measured on real processes
+
+These are single runs of a debug build on a machine that other work kept overloaded, with the hosts' files in memory. The fleet had 120 eligible hosts, one seat, and 60 services of 36 MB with 30 ms of start-up and 8 MB of heap. That is a tenth of the builds that we aim for. One more host joined, and started five servers at once.
+
+| | Now | 0.3.0, in a stress test with 50 builds and 64 MB of heap |
+|---|---|---|
+| Its five servers were armed after | 0.18 to 0.44 s, and answered no attack | 53 to 66 s |
+| It was ready after | 12.6 s | |
+| Builds that it held | 17 of 60 | All |
+| It received | 734 MB | 2,159 MB |
+| Its disk | 1,282 MB | 3,775 MB |
+| The agent's memory afterwards, and at its peak | 5 MB, 353 MB | 1,200 MB, 1,988 MB |
+| An outbreak that it detected reached the last host in | 0.1 s | |
+| A restarted member was ready in | 0.12 to 0.22 s | 2.7 s |
+
+With three builds for each of its five services, such a host would hold 26, or 1.9 GB. That is reasoned.
+
 ## What is left
+
+- **Transfers are far from the link's speed, and QUIC was not tried.** The new host got 58 MB/s from a dozen peers. Four members took 20 s to get 60 MB from an operator and each other, and received up to 1.9 copies. Enrolling 200 MB among eight hosts took 96 s, with its packing. By reading, the first limit is not the transport: a host serves each member at 4 MB/s and all others at 16 MB/s together, and drops what is asked beyond that. A download also keeps only 1 MB in flight. QUIC would need an account of its own, and a thread other than the engine's.
+- **Sandboxes end with their agent,** so an attack just after a detector's restart still waits for one start-up.
 
 - A host forgets which services it uses when its agent restarts. It loads what its disk has, and fetches newer builds at the first use.
 - A live build that a host no longer needs stays on its disk until it is retired.
 - A build is in memory until it is whole, and no file is shared between builds.
+- **A server's table is still merged in several ways.** The plan was to let the note beside the socket replace the saved table. But the two files are written by different threads, to disks that may fail by themselves, so either may be the newer. Their cautious merge makes a stale note harmless, where a note that replaced the table could bring back a revoked signature. One rule needs a serial number in both files and on the sidecar's link.

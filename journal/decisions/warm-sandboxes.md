@@ -28,3 +28,18 @@ One budget of memory, process ids and descriptors decides which sandboxes keep r
 A sandbox without room for its program keeps its namespaces if it can, since the kernel makes those under locks that the whole machine shares. For the same reason they are made at the agent's starting niceness, and only the program's start-up runs 10 lower. An agent that may not raise its priority again lowers nothing.
 
 The copy of the tallies that survives a kill was written at once after each detection or blocked request. It is now written 300 ms later, behind the engine. That is after most outbreaks, and a burst shares one write. A kill can lose those 300 ms of counts. Records of stopped attacks are still copied at once.
+
+## Measured
+
+All on a machine that other work kept overloaded, so only large differences count. The new code was a debug build.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| What a server kept of its speed in the 3 s after its agent's restart, with 12 builds of 0.5 s in one scheduling group: an ordinary host, a member | 18%, 13% | 86%, over 100% |
+| The same with 30 builds | 4%, under 1%, in the stress test | Over 100% for both, which is noise |
+| An outbreak at a detector that has just restarted, among 12 builds of 0.5 s | 2.2 s | 2.8 s and 0.7 s |
+| Outbreaks with no signature after 3 s, of 20, where members have 200 builds and 2,048 descriptors | 10, in the stress test | None. The members used 1,340 |
+
+The gains of the hash and of the tallies were not timed by themselves. A test shows that a start reads under 1 MB.
+
+In separate groups niceness does nothing, and the server kept only 48% and 37%. So on a machine of under ten cores that has more work than cores, each start in the background is now followed by a rest, which holds the starts to a tenth of the machine. A detector's own are exempt. Its gain is reasoned: in three more runs the machine's other work changed the server's speed more than either version did.

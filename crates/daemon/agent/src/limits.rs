@@ -426,6 +426,10 @@ pub const NAMESPACES_BYTES: u64 = 512 << 10;
 /// A program that takes more processor time than this to start would make its witnesses late, so it gets room first.
 pub const SLOW_START_UP: Duration = Duration::from_millis(200);
 
+/// On a busy machine, starts in the background take this share of the cores. No rest between two is longer than this.
+pub const WARMING_SHARE: f64 = 0.1;
+pub const WARMING_REST_MAX: Duration = Duration::from_secs(10);
+
 /// A machine with this many cores starts two sandboxes at a time in the background, and a smaller one starts one.
 pub const CORES_FOR_TWO_WARMERS: usize = 16;
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cordon_host::Need;
 use cordon_ledger::Digest;
@@ -13,7 +13,10 @@ use cordon_sandbox::Program;
 
 use crate::files::config::Config;
 use crate::guard::budget::{Budget, Claim, share};
-use crate::limits::{CORES_FOR_TWO_WARMERS, SANDBOX_TRIAL_PAUSE_MAX, SCRUB_EVERY, SCRUB_PAUSE};
+use crate::limits::{
+    CORES_FOR_TWO_WARMERS, SANDBOX_TRIAL_PAUSE_MAX, SCRUB_EVERY, SCRUB_PAUSE, WARMING_REST_MAX,
+    WARMING_SHARE,
+};
 use crate::locks::lock_mutex;
 use crate::niceness::Urgency;
 
@@ -32,7 +35,7 @@ pub(crate) struct Duties {
 pub(crate) struct Warming {
     /// The budgets of an ordinary host and of a member.
     budgets: [Budget; 2],
-    warmers: usize,
+    cores: usize,
     salt: u64,
     state: Mutex<State>,
 }
@@ -51,6 +54,7 @@ pub(crate) struct Chore {
     pub module: Digest,
     program: Arc<Program>,
     work: Work,
+    is_for_detector: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -76,7 +80,7 @@ impl Warming {
         let (duties, busy, failed) = Default::default();
         Self {
             budgets: Budget::of(config),
-            warmers: if cores >= CORES_FOR_TWO_WARMERS { 2 } else { 1 },
+            cores,
             salt: rand::random(),
             state: Mutex::new(State { duties, busy, failed, scrubbed: (None, Instant::now()) }),
         }
@@ -107,7 +111,8 @@ impl Warming {
         shares.retain(|&(at, level)| {
             let (module, claim) = (loaded[at].0.0, &claims[at]);
             // A detector's start must not wait for a slow one of less importance.
-            let warmers = if claim.is_detected { 2 } else { self.warmers };
+            let warmers =
+                if claim.is_detected || self.cores >= CORES_FOR_TWO_WARMERS { 2 } else { 1 };
             (duties.has_been_ready || level == Keep::Fork)
                 && state.busy.len() < warmers
                 && !(state.busy.contains(&module) || state.failed.contains_key(&module))
@@ -136,11 +141,18 @@ impl Warming {
             state.scrubbed = (Some(module), now);
         }
         state.busy.insert(module);
-        Some(Chore { module, program, work })
+        Some(Chore { module, program, work, is_for_detector: claims[at].is_detected })
     }
 
     pub fn run(&self, chore: Chore) -> Result<(), Error> {
+        let kept = || chore.program.native().map(Sandbox::kept).unwrap_or_default();
+        let was_running = kept().is_running;
         let outcome = chore.program.native().map_or(Ok(()), |it| chore.work.run(it));
+        if let Some(cost) =
+            kept().cost.filter(|_| kept().is_running && !was_running && !chore.is_for_detector)
+        {
+            std::thread::sleep(rest_after(cost.start_up, self.cores, runnable_threads()));
+        }
         let mut state = lock_mutex(&self.state);
         state.busy.remove(&chore.module);
         state.failed.extend(outcome.is_err().then(|| (chore.module, Instant::now())));
@@ -169,5 +181,31 @@ impl Work {
                 Urgency::Background.run(|| sandbox.scrub(SCRUB_EVERY / 2))
             }
         }
+    }
+}
+
+/// Niceness counts only within a scheduling group, and the servers may have their own. So on a busy machine a start that
+/// `took` this long is followed by a rest, which holds the starts to their share of its cores.
+fn rest_after(took: Duration, cores: usize, runnable_threads: usize) -> Duration {
+    let period = took.div_f64(WARMING_SHARE * cores as f64);
+    let is_busy = runnable_threads > cores;
+    period.saturating_sub(took).min(WARMING_REST_MAX) * u32::from(is_busy)
+}
+
+fn runnable_threads() -> usize {
+    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    load.split([' ', '/']).nth(3).and_then(|it| it.parse().ok()).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_small_and_busy_machine_rests_between_starts() {
+        let rest =
+            |cores, runnable| rest_after(Duration::from_millis(300), cores, runnable).as_millis();
+        assert_eq!([rest(1, 2), rest(5, 6)], [2700, 300]);
+        assert_eq!([rest(5, 3), rest(16, 99)], [0, 0]);
     }
 }
