@@ -15,7 +15,7 @@ use super::{GaveUp, Search};
 use crate::sandbox::Ending;
 
 /// A round has about this many groups while few are refused, since fewer would leave cores idle.
-pub(super) const ROUND_GROUPS: usize = 8;
+const ROUND_GROUPS: usize = 8;
 /// Fewer refused groups than this say little about the parts in them.
 const PARKED_GROUPS_MIN: usize = 64;
 

@@ -9,7 +9,7 @@ use cordon_native::{Event, Transcript};
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
 use super::pieces::{is_filler, length_in, words};
-use super::rounds::{Group, Parts, ROUND_GROUPS, Version, even_groups};
+use super::rounds::{Group, Parts, Version, even_groups};
 use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
 
@@ -78,16 +78,9 @@ impl Search<'_> {
                 self.optionally(|search| step(search, &kept));
             }
         }
-        // A part that had to stay may have been needed only by one that went later.
-        let mut before = usize::MAX;
-        while kept.len() < std::mem::replace(&mut before, kept.len()) {
-            self.drop_parts(&mut kept, Self::requests_with_replies)?;
-            self.drop_requests_with_other_replies(&mut kept)?;
-            self.drop_parts(&mut kept, Self::single_events)?;
-            self.drop_parts(&mut kept, Self::clients)?;
-        }
+        self.drop_reads(&mut kept)?;
 
-        let (now, deadline) = (Instant::now(), self.deadline);
+        let (now, deadline, before) = (Instant::now(), self.deadline, self.changes);
         let left = deadline.saturating_duration_since(now);
         self.deadline = now + left / POLISHING_SHARES;
         self.optionally(|search| search.drop_parts(&mut kept, Self::pauses));
@@ -101,9 +94,24 @@ impl Search<'_> {
             Clients::Last => now + left / HASTY_OVERWRITING_SHARES,
             Clients::Any => deadline + OVERWRITING_TIME,
         };
+        if self.changes != before {
+            self.drop_reads(&mut kept)?;
+        }
         self.hasten(&kept)?;
         let needed = self.without_spare_lines(&kept);
         self.overwrite(needed)
+    }
+
+    /// A part that had to stay may have been needed only by one that went later, so this repeats.
+    fn drop_reads(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let mut before = usize::MAX;
+        while kept.len() < std::mem::replace(&mut before, kept.len()) {
+            self.drop_parts(kept, Self::requests_with_replies)?;
+            self.drop_requests_with_other_replies(kept)?;
+            self.drop_parts(kept, Self::single_events)?;
+            self.drop_parts(kept, Self::clients)?;
+        }
+        Ok(())
     }
 
     /// A server may take a request in dozens of reads, and a replay waits for it after each. So those that drew no
@@ -162,7 +170,7 @@ impl Search<'_> {
         };
         // Most faults need only the last part.
         let first = match parts.len() {
-            count @ ..=ROUND_GROUPS => even_groups(count),
+            count @ ..=2 => even_groups(count),
             count => vec![0..count - 1, count - 1..count],
         };
         self.rounds(first, kept, Parts::Events(&self.secrets(&parts)), &spare).map(drop)

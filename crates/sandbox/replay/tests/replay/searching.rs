@@ -54,6 +54,17 @@ fn a_password_goes_once_its_users_name_has() {
 }
 
 #[test]
+fn a_request_goes_once_the_one_that_needed_it_has() {
+    let server = picky("order");
+    let reads = ["A:", "mine", "B:", "next", "C:", "last"].map(|it| data(1, it));
+    let attack = transcript(&[&[open(1)], &reads[..]].concat());
+    let Verdict::Faulted(faults) = server.sandbox.replay(&attack, CPU) else { panic!() };
+    let deadline = Instant::now() + Duration::from_secs(3600);
+    let found = minimise(&server.sandbox, &attack, faults[0].name, Clients::Any, deadline);
+    assert_eq!(found, Some(transcript(&[open(1), data(1, "C:"), data(1, "a001")])));
+}
+
+#[test]
 fn every_token_leaves_the_same_evidence() {
     for (shape, lowest, filler) in [("token", 0, 0), ("string", 1, b'0')] {
         let server = picky(shape);

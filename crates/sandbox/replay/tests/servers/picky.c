@@ -76,7 +76,19 @@ static __attribute__((noinline)) void use_twice_after_free(void) {
     visits = second[0]; // NOLINT
 }
 
+/* Each request is a read of its kind and a read of its body. One of the kind `B` must follow one of the kind `A`. */
+static bool takes_last_request(int client) {
+    char kind[2], body[4];
+    for (bool has_begun = false; read(client, kind, 2) == 2 && read(client, body, 4) == 4 && kind[1] == ':';) {
+        if (*kind == 'C') return true;
+        if (*kind == 'B' && !has_begun) break;
+        if (*kind == 'A') has_begun = send(client, "ok", 2, MSG_NOSIGNAL);
+    }
+    return false;
+}
+
 static bool is_tripped(const char *shape, int client) {
+    if (!strcmp(shape, "order")) return takes_last_request(client);
     static char text[READ_BYTES_MAX];
     if (!strcmp(shape, "checksums")) return takes_two_checked_requests(client);
     if (read(client, text, sizeof text - 1) <= 0) return false;
