@@ -34,7 +34,22 @@ Without any flood a lone signature would cost three datagrams and not four, but 
 
 **A certificate no longer waits for a full socket.** An ordinary host put off its timers, and with them the check of a certificate that it had read, for up to 32 turns of 64 datagrams. That check now ends the turn in which the certificate is read.
 
-**Certificates in a burst** are 120 ms apart for the first twelve, and 300 ms after those. A fixed gap of 120 ms would cost each host eight checks a second for as long as traitors have true bugs.
+## Shorter gaps in a burst were undone
+
+4a7e9a4e also spaced the first twelve certificates of a burst 120 ms apart, in place of 300. `thirty-bugs` then ran with 2,000 hosts on 32 idle EPYC cores, three times in turn with 0.3.0. Times are in ms.
+
+| | d7b9108c | 4a7e9a4e |
+|---|---|---|
+| Confirmed, median | 425, 412, 649 | 574, 463, 437 |
+| ... worst | 1,680, 1,526, 2,286 | 1,608, 1,195, 1,417 |
+| Last host, median | 693, 714, 1,239 | 1,194, 889, 938 |
+| ... worst | 2,187, 1,874, 3,093 | 2,259, 1,823, 2,115 |
+| Every host's log, median | 982, 944, 1,539 | 1,550, 1,204, 1,216 |
+| Late outbreaks of 150 | 26, 6, 42 | 10, 4, 13 |
+| Processor time, s | 967, 783, 864 | 978, 752, 763 |
+| Virtual cores' wait for their host, s | 7, 2, 53 | 16, 2, 2 |
+
+Fewer outbreaks were late, but the time from confirmation to the last host rose from about 280 ms to between 430 and 620. The cores are full in that burst, so we suspect the further certificates, and put the gap back.
 
 ## A light engine waits at a high priority
 

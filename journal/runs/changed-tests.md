@@ -1046,7 +1046,6 @@ A second reader found these as strict about the state that the fleet ends in. Th
 | Change | Verdict |
 |---|---|
 | The simulator's `daemon/flush.rs` again draws a time for the flush of every record, as it did before b1194e51 | Restored. As strict |
-| `is_paced` in the simulator's `deadlines.rs` allows seven more certificates, and the unit test of `pacing.rs` expects twelve gaps of 120 ms | Outdated by the shorter gaps in a burst. The rate in a stream is bounded as before. **Looser by seven certificates, and accepted:** 12 gaps that are 180 ms shorter are 7.2 gaps of 300, so it is the new rule's own bound |
 | `a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse` expects a hashed pulse, which a member follows with the sealed one | As strict about the order. It now allows further messages at that moment |
 | The lab's bad relays and traitors swallow and garble hashed pulses too. The simulator's adversary spends preimages, in random runs and in `EVERY_TACTIC`. The audit's `Link.ask` passes over the new kinds, as it does over pulses | They only add. Stricter, though they change the run of every random seed |
 | `a_trickle_of_old_vouchers_does_not_put_off_a_handover` failed on its seed 2 once the random stream had moved. In 10 of 60 seeds the draw nominates the silent traitor, and the handover waits 2.7 s for its replacement. The other 50 took 200 ms at most | The test now tries 12 seeds, and judges those whose nominees are correct, with the same limit. **Changed after it failed, and accepted.** It held a replacement to a limit that was meant for the vouchers. The limit is the same, and at least as many seeds are judged. No test has a trickle during a replacement |
