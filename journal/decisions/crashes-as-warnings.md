@@ -20,6 +20,8 @@ The note takes one of the mailbox's last four slots for reports, under two new s
 
 Dormant code keeps no frame pointers, so the unwinder's tables are needed. `backtrace` loads its unwinder at the first use, which a broken heap or a changed root would prevent, so the runtime uses it once at its start. An overrun often spoils the very stack that is unwound. A second fault there must not change how the process ends, so the unwinder runs on its own stack, under a temporary handler, and keeps the calls that it had found. We rejected copying the stack to the sidecar, since that holds clients' data and needs a second unwinder. The sidecar only names the functions, from the files' symbols.
 
+A stack that has run out has no room for any handler, so the first thread gets a spare one of 1 MB. Other threads do not, since a server with a thread for each client would pay three system calls for each.
+
 ## Who detects
 
 A query of death crashes every server at once, and a detector can be many times slower. So the crash alone must not decide.

@@ -1,6 +1,7 @@
 /* A signal handler's stores must survive a rewind, and it may interrupt the log at any instruction. So every
  * handler runs inside one that gives up the checkpoint, and takes no new one. */
 #include <signal.h>
+#include <sys/mman.h>
 
 #include "../base/next.h"
 #include "../record/descriptors.h"
@@ -44,16 +45,29 @@ static void on_unhandled(int number, siginfo_t *information, void *context);
 static bool is_checked(int number) { return number == SIGSEGV || number == SIGFPE; }
 static bool is_crash(int number) { return is_checked(number) || (cordon_table && (number == SIGABRT || number == SIGBUS || number == SIGILL)); }
 
+/* The kernel can run no handler on a stack that has run out. Each further thread would need a mapping of its own. */
+static bool has_spare_stack;
+
+static void add_spare_stack(void) {
+    enum { SPARE_BYTES = 1 << 20, GUARD_BYTES = 4096 };
+    stack_t present;
+    if (sigaltstack(NULL, &present) || !(present.ss_flags & SS_DISABLE)) return;
+    char *memory = mmap(NULL, SPARE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (memory == MAP_FAILED || mprotect(memory, GUARD_BYTES, PROT_NONE)) return;
+    has_spare_stack = !sigaltstack(&(stack_t){memory + GUARD_BYTES, 0, SPARE_BYTES - GUARD_BYTES}, NULL);
+}
+
 /* The checks must see a crash even if the program has no handler for it. */
 static void watch_crash(int number) {
     struct sigaction action;
     if (NEXT(sigaction)(number, NULL, &action)) return;
-    if (action.sa_handler == SIG_DFL) action = (struct sigaction){.sa_sigaction = on_unhandled};
+    if (action.sa_handler == SIG_DFL) action = (struct sigaction){.sa_sigaction = on_unhandled, .sa_flags = has_spare_stack ? SA_ONSTACK : 0};
     action.sa_flags |= SA_SIGINFO;
     if (is_entry(action.sa_handler) || action.sa_sigaction == on_unhandled) NEXT(sigaction)(number, &action, NULL);
 }
 
 __attribute__((constructor(101))) static void watch_crashes(void) {
+    if (cordon_table) add_spare_stack();
     for (int number = 1; number < NSIG; number++)
         if (is_crash(number)) watch_crash(number);
 }

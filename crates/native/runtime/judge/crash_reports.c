@@ -11,6 +11,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <ucontext.h>
 
 #include "../base/next.h"
@@ -37,7 +38,10 @@ __attribute__((constructor(101))) static void prepare_crash_reports(void) {
     if (!cordon_table) return;
     const int saved_errno = errno;
     can_unwind = backtrace(&(void *){NULL}, 1) == 1;
-    kernel(SYS_readlinkat, AT_FDCWD, (long)"/proc/self/exe", (long)program, sizeof program - 1);
+    /* A parent's seccomp filter may forbid the second way, so it is only for a path that would mislead the sidecar. */
+    const char *given = (const char *)getauxval(AT_EXECFN);
+    if (*given == '/' && strncmp(given, "/proc/", 6) != 0 && strncmp(given, "/dev/", 5) != 0) strncpy(program, given, sizeof program - 1);
+    else kernel(SYS_readlinkat, AT_FDCWD, (long)"/proc/self/exe", (long)program, sizeof program - 1);
     started_s = (uint64_t)time(NULL);
     errno = saved_errno;
 }

@@ -35,7 +35,7 @@ static const struct own_call {
     {SYS_prlimit64, {{LOW(2), UINT32_MAX, 0}, {HIGH(2), UINT32_MAX, 0}}},
     /* Locks, signals, and waiting for the committee. */
     {SYS_futex}, {SYS_sched_yield}, {SYS_nanosleep}, {SYS_restart_syscall}, {SYS_clock_gettime}, {SYS_getpid}, {SYS_gettid},
-    {SYS_rt_sigaction}, {SYS_rt_sigprocmask}, {SYS_rt_sigreturn},
+    {SYS_rt_sigaction}, {SYS_rt_sigprocmask}, {SYS_rt_sigreturn}, {SYS_sigaltstack},
     /* Recording input and containing faults, on descriptors that the program has already. */
     {SYS_recvfrom}, {SYS_recvmsg}, {SYS_poll}, {SYS_getsockopt}, {SYS_shutdown}, {SYS_lseek}, {SYS_fstat},
     {SYS_getpeername}, {SYS_getsockname}, {SYS_close},

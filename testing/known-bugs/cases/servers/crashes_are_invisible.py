@@ -1,6 +1,6 @@
 """Attacks kill the workers of a server that is no detector, and nothing shows it.
 
-Trigger: requests crash a forked worker in five ways, and then the whole server.
+Trigger: requests crash a forked worker in six ways, and then the whole server.
 Control: the status has no gap before that, nor after a worker has recovered from a fault or been sent SIGABRT.
 Before the fix: there was no event, the status stayed "protected", and the server stayed dormant.
 """
@@ -29,6 +29,8 @@ APART static void look_safely(char *s) { sink = *items[*s == '1'] + 1; }
 APART static void check(char *s) { assert(*s != '1'); }
 APART static void copy(char *s) { volatile char name[8]; for (int i = 0; (name[i] = s[i]); i++) {} }
 APART static void trap(char *s) { if (*s == '1') __builtin_trap(); }
+APART static void descend(char *s) { char own[99] = {*s}; if (*s == '1') descend(own); sink = own[0]; }
+static void do_DEEP(char *s) { descend(s); }
 static void do_GET(char *s) { look_up(s); }
 static void do_LOG(char *s) { signal(SIGSEGV, leave), look_up(s); }
 static void do_CHECK(char *s) { check(s); }
@@ -45,6 +47,7 @@ CRASHES = {
     b"LOG 1": ("SIGSEGV", "look_up"),
     b"CHECK 1": ("SIGABRT", "check"),
     b"NAME " + b"x" * 200: ("SIGABRT", "copy"),
+    b"DEEP 1": ("SIGSEGV", "descend"),
     b"TRAP 1": ("SIGILL", "trap"),
 }
 
@@ -74,7 +77,7 @@ def case():
         expect(eventually(lambda count=count: len(crashes(host)) >= count), f"{attack[:7]} is reported")
     expect(crashes(host) == [*CRASHES.values()], "each crash names its signal and its function, and nothing else does")
     expect(re.search(r'"stack":"look_up \(server\+0x\w+\), .*main \(server\+0x', host.said()), "it has its callers")
-    expect(gaps() == ["shelves has had 5 crashes in the last hour, on host-0, as in trap"], "the status has a gap")
+    expect(gaps() == ["shelves has had 6 crashes in the last hour, on host-0, as in trap"], "the status has a gap")
     expect(eventually(lambda: "lost on host-0, crash by SIGILL in trap, called from" in events.said()), "it is shown")
 
     servers = {it: Server(it, folder, detect=None, prefix=["env", "ALONE=1"]) for it in fleet.hosts[1:]}
