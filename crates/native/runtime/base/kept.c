@@ -6,6 +6,8 @@
 #include "cordon_runtime.h"
 #include "kernel.h"
 
+bool cordon_has_own_filter;
+
 static struct stat files[LAST - FIRST + 1];
 
 bool cordon_is_kept_file(int descriptor, const struct stat *file) {

@@ -12,25 +12,12 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "../base/kernel.h"
 #include "../base/next.h"
 #include "../record/descriptors.h"
 #include "logged_io.h"
 
 static void close_descriptor(void *number) { close((int)(intptr_t)number); }
-
-static __thread bool has_put_off_closing;
-
-/* The argument has the connection's number above the descriptor. If the log was given up with no commit, the program may
- * have closed that again, or put another file there. */
-static void close_later(void *packed) {
-    const int descriptor = (int)(uintptr_t)packed;
-    has_put_off_closing = false;
-    if (cordon_descriptor(descriptor)->connection == (uintptr_t)packed >> 32) close(descriptor);
-}
-
-void cordon_free_descriptors(void) {
-    if (has_put_off_closing) cordon_undo_commit();
-}
 
 static int opened(int descriptor) {
     if (descriptor >= 0) cordon_undo_at_rewind(close_descriptor, (void *)(intptr_t)descriptor);
@@ -43,7 +30,6 @@ bool cordon_opened_since_checkpoint(int descriptor) { return opening_of(descript
 
 static int open_logged(int folder, const char *path, int flags, va_list rest) {
     if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
-    cordon_free_descriptors();
     mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;
     int descriptor = opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
     cordon_undo.has_looked_outside |= descriptor < 0;
@@ -67,24 +53,54 @@ int cordon_logged_openat(int folder, const char *path, int flags, ...) {
     return descriptor;
 }
 
-/* A request may evict another client before its fault. That client's connection stays open until the commit, which comes
- * before the thread can wait, accept or open. Another thread could still be waiting for its end. */
-static bool put_off_closing(int descriptor) {
-    if (!cordon_undo_open() || !__libc_single_threaded || !is_at_client() || owner()->descriptor == descriptor) return false;
-    if (!is_live_client(descriptor) || cordon_descriptor(descriptor)->unread) return false;
-    const uintptr_t packed = (uintptr_t)cordon_descriptor(descriptor)->connection << 32 | descriptor;
-    cordon_undo_save(&has_put_off_closing, sizeof has_put_off_closing);
+/* A request may evict another client before its fault. That descriptor is closed at once, so that every later call finds what
+ * it would have. But a copy keeps the connection until the commit, which comes before the thread can wait or accept. */
+union eviction {
+    void *packed;
+    struct {
+        int descriptor : 31;
+        bool closes_on_exec : 1;
+        int copy;
+    };
+};
+
+enum { COPY_DISTANCE = 256 };
+
+/* It is apart from `close_descriptor`, by which an opening is found. */
+static void close_copy(void *number) { close((int)(intptr_t)number); }
+
+/* The log has put both entries back. */
+static void undo_eviction(void *packed) {
+    const union eviction it = {packed};
+    kernel(SYS_dup3, it.copy, it.descriptor, it.closes_on_exec ? O_CLOEXEC : 0, 0);
+    kernel(SYS_close, it.copy, 0, 0, 0);
+}
+
+static bool evict(int descriptor) {
+    /* Another thread could take the number meanwhile, and a filter may forbid the copy. */
+    if (!cordon_undo_open() || !__libc_single_threaded || cordon_has_own_filter || !is_at_client()) return false;
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (!is_live_client(descriptor) || owner()->descriptor == descriptor || descriptor <= STDERR_FILENO || entry->unread) return false;
+    const bool closes_on_exec = kernel(SYS_fcntl, descriptor, F_GETFD, 0, 0) & FD_CLOEXEC;
+    /* The program's next descriptors get the numbers that they would have. */
+    const int copy = (int)kernel(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, descriptor + COPY_DISTANCE, 0);
+    struct descriptor *kept = copy < 0 ? NULL : cordon_descriptor_added(copy);
     /* It counts as much freed memory, so that no blocking read keeps the log open. */
-    const bool is_put_off = cordon_undo_at_commit(close_later, (void *)packed, PINNED_BYTES_MAX + 1);
-    has_put_off_closing |= is_put_off;
-    return is_put_off;
+    if (!kept || !cordon_undo_at_commit(close_copy, (void *)(intptr_t)copy, PINNED_BYTES_MAX + 1)) return kernel(SYS_close, copy, 0, 0, 0), false;
+    cordon_undo_at_rewind(undo_eviction, (union eviction){.descriptor = descriptor, .closes_on_exec = closes_on_exec, .copy = copy}.packed);
+    cordon_undo_save(entry, sizeof *entry);
+    cordon_undo_save(kept, sizeof *kept);
+    *kept = *entry;
+    *entry = (struct descriptor){0};
+    kernel(SYS_close, descriptor, 0, 0, 0);
+    return true;
 }
 
 int cordon_logged_close(int descriptor) {
     struct action *opening = opening_of(descriptor);
     if (opening)
         opening->run = NULL;
-    else if (cordon_redo_is_unseen() || put_off_closing(descriptor))
+    else if (cordon_redo_is_unseen() || evict(descriptor))
         return 0;
     else
         cordon_undo_commit();

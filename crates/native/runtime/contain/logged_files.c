@@ -105,7 +105,6 @@ static void close_stream(void *stream) { (void)fclose(stream); }
 
 FILE *cordon_logged_fopen(const char *path, const char *mode) {
     if (strchr(mode, '+') || (*mode != 'r' && !(path && names_log(path, *mode == 'a')))) cordon_undo_commit();
-    cordon_free_descriptors();
     FILE *stream = PAUSED(fopen(path, mode));
     if (!stream) return cordon_undo.has_looked_outside = true, NULL;
     cordon_undo_at_rewind(close_stream, stream);

@@ -42,8 +42,6 @@ void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t lengt
 /* Whether input from this descriptor needs a checkpoint of its own, because it follows a reply or a signal. */
 static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !(owner()->awaits_reply && cordon_log.valid); }
 bool cordon_opened_since_checkpoint(int descriptor);
-/* Commits if a `close` has been put off, since the program may have evicted a client to have its descriptor. */
-void cordon_free_descriptors(void);
 static inline bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
 
 /* ---- read_buffers.c */

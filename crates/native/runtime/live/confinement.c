@@ -14,8 +14,6 @@
 #include "../checks/checks.h"
 #include "cordon_undo.h"
 
-bool cordon_has_own_filter;
-
 /* The word of `struct seccomp_data` at `offset` must have `value` in the bits of `mask`. Zeros always hold. */
 struct condition {
     uint32_t offset, mask, value;

@@ -1,7 +1,7 @@
 """A request closes another client's connection, and then follows a null pointer.
 
 Trigger: that request, and the same behind an eviction that has been answered.
-Control: a harmless eviction closes the connection, also if the request then needs the descriptor for a file.
+Control: a harmless eviction closes the connection, and its descriptor is closed for the rest of the request.
 Before the fix: `close` committed the request, so the worker ended.
 """
 
@@ -13,19 +13,28 @@ from rig.servers import armed_server, command_server
 from rig.verdict import expect, fixed_bug
 
 SOURCE = """
+#include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 long first, *items[2] = {&first};
 static struct pollfd watched[16];
 static int client, idlers[16], idle_count, evicted;
 static void drop(int number) { close(number), watched[number].fd = -1; }
 static void do_IDLE(char *s) { idlers[idle_count++] = client; }
-__attribute__((noinline)) static void do_EVICT(char *s) {
+__attribute__((noinline)) static long look_up(char *s) { return *items[*s == '1']; } /* The planted bug. */
+static void do_EVICT(char *s) {
     if (idle_count) drop(evicted = idlers[--idle_count]);
-    sink = *items[*s == '1']; /* The planted bug. */
+    sink = look_up(s);
 }
-static void do_OPEN(char *s) { do_EVICT(s); int file = open("/dev/null", 0); if (file > evicted) abort(); close(file); }
+static void do_OPEN(char *s) { int file; drop(evicted = idlers[--idle_count]), file = open("/dev/null", 0);
+    if (file > evicted) abort();
+    sink = look_up(s), close(file);
+}
+static void do_STAT(char *s) { do_EVICT(s); if (!fstat(evicted, &(struct stat){0})) abort(); }
+static void do_READ(char *s) { do_EVICT(s); if (recv(evicted, s, 1, MSG_DONTWAIT) >= 0 || errno != EBADF) abort(); }
 """
 MAIN = r"""
 #include <arpa/inet.h>
@@ -68,11 +77,11 @@ def case():
         connection.sendall(b"PING")
         return connection.recv(2) == b"ok"
 
-    for harmless in b"EVICT 0", b"OPEN 0":
+    for harmless in b"EVICT 0", b"OPEN 0", b"STAT 0", b"READ 0":
         victim = idler()
         assert server.serves(harmless) and victim.recv(2) == b""
     older, newer = idler(), idler()
-    assert not server.serves(b"EVICT 1")
+    assert not server.serves(b"EVICT 1") and not server.serves(b"OPEN 1")
     expect(is_open(newer), "the eviction is undone with its request")
     assert server.serves(b"EVICT 0\nEVICT 1")
     expect(newer.recv(2) == b"" and is_open(older), "only the eviction that was answered stands")

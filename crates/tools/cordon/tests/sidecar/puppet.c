@@ -19,7 +19,7 @@
 
 extern struct cordon_mailbox *cordon_mailbox;
 _Alignas(4096) volatile uint64_t cordon_generation_page[512];
-bool cordon_has_own_filter, cordon_has_served;
+bool cordon_has_served;
 
 static size_t armed;
 static bool armed_everything, recording, torn;
