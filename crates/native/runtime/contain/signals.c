@@ -120,8 +120,8 @@ static void deliver(handler own, int number, siginfo_t *information, void *conte
         return;
     }
     run_handler(own, number, information, context);
-    /* `abort` ends the process even if the handler returns, and so does a crash whose default action is back. */
-    if (is_crash(number) && number != SIGABRT && cordon_table && cordon_has_crash_handler(number)) cordon_withdraw_crash();
+    /* A handler that has put the default action back returns only to end the process. */
+    if (is_crash(number) && cordon_table && cordon_has_crash_handler(number)) cordon_note_handler_return(number);
     if (is_caused && is_checked(number)) cordon_check_recovery(context);
 }
 

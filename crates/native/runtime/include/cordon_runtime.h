@@ -117,8 +117,6 @@ extern __thread uint32_t cordon_origin;
  * file over it. When that word differs from the one last seen, `cordon_poll` calls `cordon_live_refresh` before
  * the program handles any more input. So arming needs no thread or signal in the server. */
 extern volatile uint64_t cordon_generation_page[512];
-/* Once the program has installed a seccomp filter, the runtime may make only the calls in confinement.c. */
-extern bool cordon_has_own_filter;
 /* Runs once, before the program's constructors. */
 void cordon_live_start(void);
 /* Reads the agent's signatures, calls `cordon_arm`, and returns the generation that it read. */
@@ -137,10 +135,11 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault);
 extern __thread bool cordon_may_recover;
 /* Whether this fault would go ahead unreported. Asking has no effect. */
 bool cordon_tolerates(const struct cordon_fault *fault);
-/* Tells the agent of a crash, from its signal's handler. Unless `is_fatal`, the program's own handler comes next, and the
- * second call follows if that returns or jumps. */
+/* Tells the agent of a crash, from its signal's handler. Unless `is_fatal`, the program's own handler comes next. The second
+ * call follows if that jumps, and the third if it returns and is still installed. */
 void cordon_report_crash(int number, const void *context, bool is_fatal);
 void cordon_withdraw_crash(void);
+void cordon_note_handler_return(int number);
 
 /* ---- contain/ */
 
@@ -190,6 +189,8 @@ size_t cordon_record_copy(void *buffer, size_t capacity);
 
 /* ---- base/ */
 
+/* Once the program has installed a seccomp filter, the runtime may make only the calls in live/confinement.c. */
+extern bool cordon_has_own_filter;
 /* Finds the functions that the runtime wraps. A later search would wait for the loader's lock, which a plug-in's
  * constructor may hold, and would clear the program's `dlerror`. */
 void cordon_wrappers_start(void);

@@ -10,6 +10,7 @@
 #include <link.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
 #include <ucontext.h>
@@ -24,6 +25,7 @@ enum {
     /* The handler's own frames come before those of the crash. */
     CALLS_MAX = CORDON_CRASH_FRAMES_MAX + 12,
     STACK_BYTES = 64 << 10,
+    ABORT_CODE_BYTES_MAX = 1024,
 };
 
 static bool can_unwind;
@@ -32,6 +34,8 @@ static uint64_t started_s;
 /* A program that has recovered once may fault on purpose all the time, so only its fatal crashes are reported. */
 static bool has_recovered;
 static __thread struct cordon_report *noted;
+/* The noted crash may come of `abort`, which ends the process even if the handler returns. */
+static __thread bool may_be_aborting;
 
 /* The C library loads its unwinder at the first use. By the time of a crash the heap may be broken, or the root changed. */
 __attribute__((constructor(101))) static void prepare_crash_reports(void) {
@@ -86,9 +90,12 @@ static bool describe(struct cordon_crash_frame *frame, char *code) {
 
 static size_t write_frames(struct cordon_crash_frame *frames, char *code) {
     size_t count = describe(frames, code), at = 0;
+    may_be_aborting = true;
     if (!can_unwind || atomic_flag_test_and_set(&is_busy)) return count;
     memset((void *)calls, 0, sizeof calls);
     find_calls();
+    may_be_aborting = false;
+    for (size_t each = 0; each < CALLS_MAX; each++) may_be_aborting |= (uintptr_t)calls[each] - (uintptr_t)NEXT(abort) < ABORT_CODE_BYTES_MAX;
     while (at < CALLS_MAX && calls[at] != code) at++;
     /* A call may be the last instruction of its function. */
     for (at++; at < CALLS_MAX && calls[at] && count < CORDON_CRASH_FRAMES_MAX; at++, count++)
@@ -128,4 +135,8 @@ void cordon_report_crash(int number, const void *context, bool is_fatal) {
 
 void cordon_withdraw_crash(void) {
     if (noted && settle_noted(CORDON_FREE)) has_recovered = true;
+}
+
+void cordon_note_handler_return(int number) {
+    if (number != SIGABRT || !may_be_aborting) cordon_withdraw_crash();
 }

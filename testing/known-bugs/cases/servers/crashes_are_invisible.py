@@ -1,6 +1,6 @@
 """Attacks kill the workers of a server that is no detector, and nothing shows it.
 
-Trigger: requests crash a forked worker in six ways, and then the whole server.
+Trigger: requests crash a forked worker in seven ways, and then the whole server.
 Control: the status has no gap before that, nor after a worker has recovered from a fault or been sent SIGABRT.
 Before the fix: there was no event, the status stayed "protected", and the server stayed dormant.
 """
@@ -37,6 +37,9 @@ static void do_CHECK(char *s) { check(s); }
 static void do_NAME(char *s) { copy(s); }
 static void do_TRAP(char *s) { trap(s); }
 static void do_TRY(char *s) { if (signal(SIGSEGV, recover), !sigsetjmp(landing, 1)) look_safely(s); }
+static void carry_on(int number) {}
+static void do_RAISE(char *s) { signal(SIGABRT, carry_on), raise(SIGABRT); }
+static void do_STOP(char *s) { signal(SIGABRT, carry_on), check(s); }
 static void do_KILL(char *s) { if (!fork()) kill(getppid(), SIGABRT), _exit(0); pause(); }
 """
 FORK = 'if (!getenv("ALONE") && fork()) { close(client); continue; }'
@@ -46,6 +49,7 @@ CRASHES = {
     b"GET 1": ("SIGSEGV", "look_up"),
     b"LOG 1": ("SIGSEGV", "look_up"),
     b"CHECK 1": ("SIGABRT", "check"),
+    b"STOP 1": ("SIGABRT", "check"),
     b"NAME " + b"x" * 200: ("SIGABRT", "copy"),
     b"DEEP 1": ("SIGSEGV", "descend"),
     b"TRAP 1": ("SIGILL", "trap"),
@@ -71,13 +75,13 @@ def case():
 
     events = spawn("events", "--every", "200ms", "--config", fleet.config)
     server = Server(host := fleet.hosts[0], folder)
-    assert server.serves(b"TRY 1") and not server.serves(b"KILL 1") and server.serves(b"GET 0") and not gaps()
+    assert server.serves(b"TRY 1") and server.serves(b"RAISE 1") and not server.serves(b"KILL 1") and not gaps()
     for count, attack in enumerate(CRASHES, 1):
         assert not server.serves(attack)
         expect(eventually(lambda count=count: len(crashes(host)) >= count), f"{attack[:7]} is reported")
     expect(crashes(host) == [*CRASHES.values()], "each crash names its signal and its function, and nothing else does")
     expect(re.search(r'"stack":"look_up \(server\+0x\w+\), .*main \(server\+0x', host.said()), "it has its callers")
-    expect(gaps() == ["shelves has had 6 crashes in the last hour, on host-0, as in trap"], "the status has a gap")
+    expect(gaps() == ["shelves has had 7 crashes in the last hour, on host-0, as in trap"], "the status has a gap")
     expect(eventually(lambda: "lost on host-0, crash by SIGILL in trap, called from" in events.said()), "it is shown")
 
     servers = {it: Server(it, folder, detect=None, prefix=["env", "ALONE=1"]) for it in fleet.hosts[1:]}

@@ -10,8 +10,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cordon_host::{Containment, Harm, Stop};
-use cordon_ledger::Time;
+use cordon_host::{Containment, Harm, HarmKind, Stop};
+use cordon_ledger::{BuildId, Time};
 use cordon_native::BugName;
 
 use crate::files::replace::replace;
@@ -41,6 +41,21 @@ pub(crate) struct Stops {
     kept: VecDeque<Kept>,
     /// The last record in `file`.
     last_saved: Option<Id>,
+    /// The harms whose records a flood has pushed out, each with the date of its latest.
+    dropped_harms: Harms,
+}
+
+type Harms = BTreeMap<(BuildId, HarmKind), (u64, Harm)>;
+
+fn add_harm(harms: &mut Harms, stop: &Stop) {
+    let Some((detail, kind)) = stop.detail.as_ref().and_then(|it| Some((it, it.harm()?))) else {
+        return;
+    };
+    let none = Harm { service: stop.service, kind, count: 0, function: None };
+    let (latest_us, harm) = harms.entry((stop.service, kind)).or_insert((0, none));
+    *latest_us = stop.at_us;
+    harm.count = harm.count.saturating_add(stop.count);
+    harm.function = detail.function.clone().or(harm.function.take());
 }
 
 /// Saves the records a moment after each new one or failed attempt, until the process ends.
@@ -107,7 +122,7 @@ impl Stops {
         let dropped = saved.len().saturating_sub(STOPS_KEPT_MAX);
         let closed = |(id, stop)| Kept { id, closes: Time::ZERO, origin: None, stop };
         let kept = saved.into_iter().skip(dropped).map(closed).collect();
-        Self { file, next: (started_us, 0), kept, last_saved }
+        Self { file, next: (started_us, 0), kept, last_saved, dropped_harms: Harms::new() }
     }
 
     fn to_save(&self) -> Option<(PathBuf, Vec<u8>)> {
@@ -140,8 +155,12 @@ impl Stops {
             summary.stop.count = summary.stop.count.saturating_add(stop.count);
             return;
         }
-        if self.kept.len() == STOPS_KEPT_MAX {
-            self.kept.pop_front();
+        if self.kept.len() == STOPS_KEPT_MAX
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            let since_us = stop.at_us.saturating_sub(Harm::COUNTS_FOR_US);
+            add_harm(&mut self.dropped_harms, &oldest.stop);
+            self.dropped_harms.retain(|_, it| it.0 >= since_us);
         }
         self.kept.push_back(Kept { id: self.next, closes: now + STOP_OPEN_FOR, origin, stop });
         self.next.1 += 1;
@@ -166,21 +185,14 @@ impl Stops {
         self.kept.iter_mut().rev().take_while(move |it| it.closes > now)
     }
 
-    /// Sums up the kept records of harm from this date on.
+    /// Sums up the harms from this date on.
     pub(super) fn harms_since(&self, since_us: u64) -> Vec<Harm> {
-        let mut harms = BTreeMap::new();
-        for Kept { stop, .. } in self.kept.iter().filter(|it| it.stop.at_us >= since_us) {
-            let Some((detail, kind)) = stop.detail.as_ref().and_then(|it| Some((it, it.harm()?)))
-            else {
-                continue;
-            };
-            let none = Harm { service: stop.service, kind, count: 0, function: None };
-            let harm = harms.entry((stop.service, kind)).or_insert(none);
-            harm.count = harm.count.saturating_add(stop.count);
-            harm.function = detail.function.clone().or(harm.function.take());
-        }
+        let mut harms = self.dropped_harms.clone();
+        harms.retain(|_, it| it.0 >= since_us);
+        let recent = self.kept.iter().filter(|it| it.stop.at_us >= since_us);
+        recent.for_each(|it| add_harm(&mut harms, &it.stop));
         // The newest builds matter most.
-        harms.into_values().rev().take(Harm::LIST_MAX).collect()
+        harms.into_values().rev().take(Harm::LIST_MAX).map(|it| it.1).collect()
     }
 
     /// How many records have been closed since the agent started.
@@ -207,7 +219,7 @@ impl Stops {
 
 #[cfg(test)]
 mod tests {
-    use cordon_ledger::BuildId;
+    use cordon_host::StopDetail;
 
     use super::*;
 
@@ -225,6 +237,17 @@ mod tests {
         assert_eq!([end - STOP_OPEN_FOR, end].map(|now| stops.closed(now)), [last, last + 1]);
         let counts = |first| Vec::from_iter(stops.page(end, (7, first)).iter().map(|it| it.count));
         assert_eq!([0, 1, last, u64::MAX].map(counts), [&[][..], &[6; Stop::PAGE_MAX], &[6], &[]]);
+    }
+
+    #[test]
+    fn a_flood_does_not_hide_a_crash_within_its_hour() {
+        let mut stops = Stops::load(PathBuf::new(), 7);
+        let detail = Some(StopDetail::of_crash(BuildId(0)));
+        stops.add(Time::ZERO, None, Stop { at_us: 5, detail, ..flood(2) });
+        (1..=STOPS_KEPT_MAX as u32).for_each(|it| stops.add(it * STOP_OPEN_FOR, None, flood(1)));
+        let counts =
+            |since_us| Vec::from_iter(stops.harms_since(since_us).iter().map(|it| it.count));
+        assert_eq!([5, 6].map(counts), [vec![2], vec![]]);
     }
 
     #[test]
