@@ -990,6 +990,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | Change | Verdict |
 |---|---|
 | `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | As strict. `detectors_come_first_then_slow_starters_and_then_the_last_used` has the rule, though no test now takes a slow server through both halves |
+| That test's server spun for 2 billion checked turns, which passed start-up's limit of 60 s of processor time on crowded cores. It now spins for 100 million, and the test expects 15 ms. The threshold of 200 ms is tested in `budget.rs` | Awaits a second reader |
 | `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | As strict in what they expect. **Looser in their controls:** neither now shows that the host refuses the first input, so both would pass if it stopped refusing |
 | `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | As strict |
 ## Changes to containment's tests after 0.3.0

@@ -169,7 +169,8 @@ impl Work {
         };
         match self {
             Self::Keep(level @ (Keep::Program | Keep::Fork)) => {
-                start(level).map(|()| sandbox.stand_by())
+                // A snapshot's priority only ever rises, and the forks for plain checks must not outrank the engine.
+                start(level).map(|()| Urgency::Check.run(|| sandbox.stand_by()))
             }
             Self::Keep(level) => Urgency::Check.run(|| sandbox.keep(level)),
             Self::Measure(_) if sandbox.recall_cost() => Ok(()),

@@ -212,7 +212,8 @@ fn a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up() {
     server.sandbox.keep(Keep::Program).unwrap();
     let kept = server.sandbox.kept();
     assert_eq!(kept.level, Some(Keep::Program));
-    assert!(kept.cost.is_some_and(|it| it.start_up.as_millis() > 200 && it.threads >= 2));
+    // Each of its 100 million turns takes a cycle at least.
+    assert!(kept.cost.is_some_and(|it| it.start_up.as_millis() > 15 && it.threads >= 2));
     let later = Sandbox::new(server.sandbox.bundle().clone(), server.cache.path());
     assert!(later.recall_cost() && later.kept().cost == kept.cost);
     server.sandbox.stop();

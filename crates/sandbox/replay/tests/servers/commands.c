@@ -104,7 +104,7 @@ void prepare_commands(void) {
     counter = eventfd(0, EFD_NONBLOCK);
     if (pipe2(notes, O_NONBLOCK) || write(log_file, "started", 7) != 7) abort();
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
-    for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
+    for (volatile long turns = access("slow-start", F_OK) ? 0 : 100000000; turns;) turns--;
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
     if (access("watches-files", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, watch_files, NULL);
     if (access("shutdown-port", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, await_shutdown, NULL);
