@@ -245,6 +245,12 @@ void guardPoolHooks(Function &function) {
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
         auto *call = dyn_cast<CallInst>(instruction);
         if (!call || call->getCalledOperand()->getName() != PoolHook) continue;
+        // `--cordon-bare-pools` is described in compiler/src/switches.rs.
+        if (getenv("CORDON_BARE_POOLS")) {
+            call->replaceAllUsesWith(call->getArgOperand(0));
+            call->eraseFromParent();
+            continue;
+        }
         BasicBlock *before = call->getParent();
         Instruction *place = runtime.ifPresent(call);
         if (place == call) continue;

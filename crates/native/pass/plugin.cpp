@@ -15,6 +15,7 @@
 #include "checks.h"
 #include "copies.h"
 #include "gaps.h"
+#include "gates.h"
 #include "harness.h"
 #include "imports.h"
 #include "indirect.h"
@@ -74,7 +75,7 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
 
 class Instrumenter {
 public:
-    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module), indirectCalls(module) {}
+    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module), gates(module, unit), indirectCalls(module) {}
 
     void run() {
         const SmallVector<Function *> imports = findImports(module);
@@ -85,6 +86,7 @@ public:
             if (needsCopy(function)) functions.push_back(&function);
         }
         for (Function *function : functions) prepare(*function);
+        for (Function *function : functions) gates.announceWork(*function);
         globals = padGlobals(module, names.sites, unit);
         requireWrappedLibraries(module);
         const Waits waits(module);
@@ -96,6 +98,7 @@ public:
             if (waits.livesLong(*function)) markJumps(*function, /*isChecked=*/false);
         }
         for (Function *function : functions) instrument(*function, waits);
+        gates.emit();
         undo::instrument(module, cloned);
         mentionReplacedCallees();
         rooms.offer(names.sites, unit);
@@ -163,6 +166,8 @@ private:
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
         cloned.push_back({&original, {&copy}, {}});
+        Constant *gate = gates.add(original);
+        gates.watch(&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), waits);
         Function *below = checkCopy(copy, original, /*followsUnknowns=*/false);
         Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
@@ -172,9 +177,10 @@ private:
         Variables ownFrame;
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
         clearMargins(original, ownFrame);
-        if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame);
+        if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame, gate);
             resumed.function) {
             indirectCalls.expose(*resumed.function);
+            gates.watch(resumed.start, waits);
             addChecks(*resumed.function, original, resumed.frame, resumed.start);
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
@@ -194,7 +200,7 @@ private:
         }
         if (!ownFrame.empty()) joinFrame(original, ownFrame);
         guardPoolHooks(original);
-        divertEntry(original, copy, Runtime(module).armed());
+        divertEntry(original, copy, gate);
         exportCopy(copy, original);
     }
 
@@ -209,6 +215,7 @@ private:
     Module &module;
     Names &names;
     Unit unit;
+    Gates gates;
     IndirectCalls indirectCalls;
     Variables globals;
     Rooms rooms;

@@ -50,6 +50,7 @@ Waits::Waits(Module &module) {
     for (const Function &function : module) {
         LibFunc known;
         bool isUnknown = !function.hasExactDefinition() && !function.isIntrinsic() && function.getName() != PoolHook &&
+                         function.getName() != "cordon_check_work" &&
                          (function.isDeclaration() || function.isInterposable()) &&
                          !library.getLibFunc(function.getName(), known);
         auto callsPointer = [&](const Instruction &instruction) {
@@ -153,8 +154,8 @@ bool needsOwnFrame(const Instruction &instruction) {
 
 class Builder {
 public:
-    Builder(Function &function, const Variables &frame)
-        : original(function), frame(frame), runtime(*function.getParent()), builder(function.getContext()) {}
+    Builder(Function &function, const Variables &frame, Constant *gate)
+        : original(function), frame(frame), gate(gate), runtime(*function.getParent()), builder(function.getContext()) {}
 
     Resumed run(ArrayRef<CallBase *> calls) {
         DenseMap<BasicBlock *, CallBase *> callBefore;
@@ -356,7 +357,7 @@ private:
 
             builder.SetInsertPoint(jump);
             Value *isArmed =
-                builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), runtime.armed())));
+                builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), gate)));
             builder.CreateCondBr(isArmed, leave, point.first, MDBuilder(context).createUnlikelyBranchWeights());
             jump->eraseFromParent();
         }
@@ -364,6 +365,7 @@ private:
 
     Function &original;
     const Variables &frame;
+    Constant *gate;
     Runtime runtime;
     IRBuilder<> builder;
     // `va_start` works only in the original, so the copy is given a list that it copies instead.
@@ -414,8 +416,8 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
     return points;
 }
 
-Resumed makeResumable(Function &function, ArrayRef<CallBase *> points, const Variables &frame) {
-    return Builder(function, frame).run(points);
+Resumed makeResumable(Function &function, ArrayRef<CallBase *> points, const Variables &frame, Constant *gate) {
+    return Builder(function, frame, gate).run(points);
 }
 
 } // namespace cordon

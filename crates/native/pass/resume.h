@@ -39,8 +39,9 @@ struct Resumed {
     llvm::SmallVector<llvm::CallBase *> points;
 };
 
-// Makes `function` test whether it is armed after each of `points`, and if so call the returned copy of the rest of
+// Makes `function` test the byte at `gate` after each of `points`, and if it is set, call the returned copy of the rest of
 // itself. The copy has no checks yet.
-Resumed makeResumable(llvm::Function &function, llvm::ArrayRef<llvm::CallBase *> points, const Variables &frame);
+Resumed makeResumable(llvm::Function &function, llvm::ArrayRef<llvm::CallBase *> points, const Variables &frame,
+                      llvm::Constant *gate);
 
 } // namespace cordon

@@ -127,11 +127,6 @@ Constant *Unit::addSite(uint64_t key, uint64_t bytes, unsigned flags, uint64_t e
     return offsetFrom(sitesPlaceholder, (sites.size() - 1) * sizeof(cordon_site));
 }
 
-template <typename Record> static Constant *bytesOf(LLVMContext &context, ArrayRef<Record> records) {
-    StringRef bytes(reinterpret_cast<const char *>(records.data()), records.size() * sizeof(Record));
-    return ConstantDataArray::getString(context, bytes, false);
-}
-
 Constant *Unit::addLayout(ArrayRef<cordon_variable> variables) {
     return table(bytesOf(module.getContext(), variables), true);
 }
@@ -165,11 +160,11 @@ static GlobalVariable *boundOf(Module &module, StringRef side, StringRef section
     return bound;
 }
 
-Function *Unit::announcer(StringRef name, Constant *unit) {
+Function *Unit::announcer(StringRef name, Constant *record) {
     const Runtime runtime(module);
     Function *function = createSanitizerCtor(module, (name + ".call").str());
     IRBuilder<> builder(runtime.ifPresent(function->getEntryBlock().getTerminator()));
-    runtime.call(builder, name, {unit});
+    runtime.call(builder, name, {record});
     return function;
 }
 

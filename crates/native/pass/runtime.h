@@ -44,6 +44,11 @@ template <typename Access> Access *bookkeeping(Access *access) {
     return access;
 }
 
+template <typename Record> llvm::Constant *bytesOf(llvm::LLVMContext &context, llvm::ArrayRef<Record> records) {
+    llvm::StringRef bytes(reinterpret_cast<const char *>(records.data()), records.size() * sizeof(Record));
+    return llvm::ConstantDataArray::getString(context, bytes, false);
+}
+
 // Returns the place just after a call has returned normally.
 llvm::Instruction *afterCall(llvm::CallBase &call);
 // Returns a place just ahead of `before` that is reached only if `condition` holds, which is rare.
@@ -68,12 +73,15 @@ public:
     void addGlobal(llvm::GlobalVariable &global, uint64_t bytes, uint64_t paddedBytes, uint64_t key);
     void emit(llvm::ArrayRef<uint64_t> origins);
 
+    uint32_t siteCount() const { return sites.size(); }
+    // A constructor or destructor that hands `record` to the runtime's function of this name.
+    llvm::Function *announcer(llvm::StringRef name, llvm::Constant *record);
+    llvm::GlobalVariable *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);
+
     bool measuresStack = false;
 
 private:
-    llvm::Function *announcer(llvm::StringRef name, llvm::Constant *unit);
     void emitForTables(llvm::ConstantStruct &ownFields);
-    llvm::GlobalVariable *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);
 
     llvm::Module &module;
     llvm::GlobalVariable *sitesPlaceholder, *masksPlaceholder;

@@ -130,7 +130,7 @@ void storeMargins(IRBuilder<> &builder, Value *storage, uint64_t offset, Value *
 
 uint64_t marginBefore(const AllocaInst &variable) { return alignTo(CORDON_SHORT_READ_BYTES, variable.getAlign()); }
 
-Value *bytesOf(IRBuilder<> &builder, AllocaInst &variable) {
+Value *sizeOf(IRBuilder<> &builder, AllocaInst &variable) {
     const uint64_t elementBytes = variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
     return builder.CreateMul(builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty()), builder.getInt64(elementBytes));
 }
@@ -253,7 +253,7 @@ public:
         builder.SetInsertPoint(&variable);
         Value *count = builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty());
         const uint64_t elementBytes = variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
-        Value *bytes = bytesOf(builder, variable);
+        Value *bytes = sizeOf(builder, variable);
         if (isChecked) {
             Constant *site = unit.addSite(sites.publish(sites.ofVariable(variable)), 0, CORDON_SITE_STATIC);
             Value *wraps = builder.CreateICmpUGT(count, builder.getInt64(UINT64_MAX / std::max<uint64_t>(elementBytes, 1)));
@@ -435,7 +435,7 @@ void clearSizedMargins(Function &function) {
         auto *storage = dyn_cast<AllocaInst>(instruction);
         if (!storage || storage->isStaticAlloca() || isHarness()) continue;
         IRBuilder<> builder(storage);
-        Value *bytes = bytesOf(builder, *storage);
+        Value *bytes = sizeOf(builder, *storage);
         const uint64_t offset = marginBefore(*storage);
         Instruction *next = storage->getNextNode();
         pad(*storage, offset, builder.CreateAdd(bytes, builder.getInt64(offset + CORDON_SHORT_READ_BYTES)), next);

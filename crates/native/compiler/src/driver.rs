@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::{Error, allocators, exports, namesakes, parts, wraps};
+use crate::{Error, allocators, exports, namesakes, parts, switches, wraps};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -59,10 +59,6 @@ const EXEMPTIONS: [&str; 6] = [
 const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
 /// The runtime's `tls_filters.c` watches the program's own calls of these.
 const WRAPS: &str = "-Wl,--wrap=BIO_ctrl,--wrap=BIO_push";
-
-/// Each option that clang does not know, and the variable that tells the pass. `pass/endings.h` says why they are off.
-const OWN_OPTIONS: [(&str, &str); 2] =
-    [("-fcordon-aborts", "CORDON_ABORTS"), ("-fcordon-library-crashes", "CORDON_LIBRARY_CRASHES")];
 
 const STOPS_BEFORE_LINKING: [&str; 6] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"];
 const LINKS_PART: [&str; 4] = ["-r", "-i", "-Ur", "--relocatable"];
@@ -161,8 +157,7 @@ pub fn command(
     arguments: &[impl AsRef<OsStr>],
 ) -> Result<Command, Error> {
     let mut arguments: Vec<OsString> = arguments.iter().map(Into::into).collect();
-    let is_own = |argument: &mut OsString| OWN_OPTIONS.iter().any(|it| argument == it.0);
-    let own = Vec::from_iter(arguments.extract_if(.., is_own));
+    let switches = switches::take(&mut arguments)?;
     let jobs = jobs(language, folder, &arguments)?;
     refuse_rival_sanitizers(&jobs)?;
     let mut plugin = OsString::from("-fpass-plugin=");
@@ -173,10 +168,10 @@ pub fn command(
 
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());
-    for (option, variable) in OWN_OPTIONS {
-        match own.iter().any(|it| it == option) {
-            true => clang.env(variable, ""),
-            false => clang.env_remove(variable),
+    for (name, value) in switches {
+        match value {
+            Some(value) => clang.env(name, value),
+            None => clang.env_remove(name),
         };
     }
     if arguments.iter().any(|it| it == "-ffunction-sections") {

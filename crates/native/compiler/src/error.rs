@@ -3,6 +3,8 @@ use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("cordon cc has no option {given}. Its own are {known}")]
+    Switch { given: String, known: String },
     #[error("{0} is not installed. On Debian: apt-get install clang-19 llvm-19-dev")]
     NotInstalled(&'static str),
     #[error("cannot run {program}: {cause}")]

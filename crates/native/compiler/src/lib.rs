@@ -12,6 +12,7 @@ mod harness;
 mod link;
 mod namesakes;
 mod parts;
+mod switches;
 mod wraps;
 
 pub use allocators::Allocator;

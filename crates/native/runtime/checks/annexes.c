@@ -180,3 +180,10 @@ void cordon_annex_watch(struct slot slot) {
         if (UNLIKELY(everything || *origin_roles(piece_at(annex, left)->origin))) watch(annex, piece_at(annex, left));
     }
 }
+
+bool cordon_annex_has_named(struct slot slot) {
+    struct annex *annex = annex_in(slot);
+    unsigned roles = 0;
+    for (size_t left = annex ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
+    return roles & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+}

@@ -18,8 +18,7 @@ static uint32_t origin_count = RESERVED_ORIGINS;
 static bool has_names;
 static bool older_blocks_need_marks;
 
-/* Returns the number of the first site from `at` on whose key a signature names, or else the count of sites. */
-static uint32_t next_named(const struct cordon_unit *unit, uint32_t at) {
+uint32_t cordon_next_named(const struct cordon_unit *unit, uint32_t at) {
     for (; at < unit->site_count; at++) {
         unsigned low = unit->short_keys[at];
         if (UNLIKELY(cordon_short_keys[low / 64] >> low % 64 & 1) && roles_of(unit->sites[at].key)) break;
@@ -30,7 +29,7 @@ static uint32_t next_named(const struct cordon_unit *unit, uint32_t at) {
 /* Returns the mode that the names in this unit call for. */
 static unsigned needs_of(const struct cordon_unit *unit) {
     unsigned mode = 0;
-    for (uint32_t at = next_named(unit, 0); at < unit->site_count; at = next_named(unit, at + 1)) {
+    for (uint32_t at = cordon_next_named(unit, 0); at < unit->site_count; at = cordon_next_named(unit, at + 1)) {
         const struct cordon_site *site = &unit->sites[at];
         unsigned roles = roles_of(site->key);
         mode |= ARMED;
@@ -59,12 +58,12 @@ static void suspect_ranges(const struct cordon_unit *unit) {
 
 /* A unit lists its sites group by group. Each mask is written only once, because its checks may be running. */
 static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
-    uint32_t at = next_named(unit, 0);
+    uint32_t at = cordon_next_named(unit, 0);
     bool has_named_range = false;
     for (uint32_t number = 0; number < unit->group_count; number++) {
         uint64_t mask = cordon_is_marking ? 0 : round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
         bool watches = mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING);
-        for (; at < unit->site_count && unit->sites[at].group == number; at = next_named(unit, at + 1)) {
+        for (; at < unit->site_count && unit->sites[at].group == number; at = cordon_next_named(unit, at + 1)) {
             const struct cordon_site *site = &unit->sites[at];
             if (site->bytes) mask = 0;
             if (site->flags & CORDON_SITE_ESCAPES) watches = true;
@@ -123,6 +122,7 @@ static void enter_mode(unsigned mode) {
     older_blocks_need_marks = false;
     cordon_watch_variables();
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode != 0;
+    cordon_levels_reset();
     if (mode) cordon_undo_arming(true);
 }
 
@@ -200,6 +200,7 @@ void cordon_unit_added(struct cordon_unit *unit) {
         arm_unit(unit, mode);
         older_blocks_need_marks = false;
         *unit->armed = true;
+        cordon_levels_reset();
     }
     unlock(&cordon_units_lock);
     cordon_is_arming = false;
@@ -212,6 +213,7 @@ void cordon_unit_unloaded(struct cordon_unit *unit) {
     struct cordon_unit **link = &cordon_units;
     while (*link && *link != unit) link = &(*link)->next;
     if (*link) *link = unit->next;
+    cordon_gates_remove(unit);
     unlock(&cordon_units_lock);
     cordon_is_arming = false;
     cordon_globals_remove(unit);

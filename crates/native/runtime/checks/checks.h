@@ -20,6 +20,7 @@
 #include <ucontext.h>
 
 #include "annexes.h"
+#include "cordon_gates.h"
 #include "cordon_runtime.h"
 #include "cordon_units.h"
 #include "heap.h"
@@ -303,6 +304,28 @@ static inline bool is_held_long(uint32_t origin) {
     return cordon_mode && *origin_roles(origin) & (NAMED_FOR_FREED | HELD_FOR_SITE);
 }
 
+/* Returns the number of the first site from `at` on whose key a signature names, or else the count of sites. */
+uint32_t cordon_next_named(const struct cordon_unit *unit, uint32_t at);
+
+/* ---- levels.c, nearness.c and named_blocks.c */
+
+/* Follows each change of the mode, the names or the units, under `cordon_units_lock`. An armed server is then alert. */
+void cordon_levels_reset(void);
+/* The thread has finished its work, or is ending. */
+void cordon_levels_leave(void);
+void cordon_levels_forked(void);
+
+extern struct cordon_gates *cordon_gates;
+void cordon_gates_remove(const struct cordon_unit *unit);
+/* Whether all compiled code has gates, and every named object has a lifetime that the runtime can follow. */
+bool cordon_gates_cover_names(void);
+/* Leaves CORDON_GATE_NEAR only in the gates that need it. The server must be alert. */
+void cordon_find_near(void);
+
+/* A block that is newer than its signature lies in a watched region, so the others need not be searched again. */
+void cordon_search_blocks_again(bool is_whole);
+enum block_search { NAMED_BLOCK_FOUND, SEARCH_UNFINISHED, NO_NAMED_BLOCK } cordon_search_blocks(void);
+
 /* ---- quarantine.c and sweep.c */
 
 extern cordon_lock cordon_quarantine_lock;
@@ -388,6 +411,8 @@ extern cordon_lock cordon_globals_lock;
 
 /* Marks the surroundings of every thread's variables that have become watched. */
 void cordon_watch_variables(void);
+/* Whether any thread has a variable on record that a signature names. */
+bool cordon_has_named_variable(void);
 /* In the child of a fork, drops the variables of the threads that are gone. */
 void cordon_forget_other_threads(void);
 bool cordon_is_on_own_stack(void);

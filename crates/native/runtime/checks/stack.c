@@ -310,6 +310,19 @@ static bool watch_list(struct variables *variables, void *unused) {
 
 void cordon_watch_variables(void) { cordon_threads_visit(watch_list, NULL); }
 
+static bool has_named(struct variables *variables, void *unused) {
+    (void)unused;
+    struct variable_frame record;
+    for (uint32_t at = 0; at < __atomic_load_n(&variables->count, __ATOMIC_ACQUIRE); at++) {
+        if (!read_record(&variables->list[at], &record)) continue;
+        for (const struct cordon_variable *variable = record.layout; variable->key; variable++)
+            if (roles_of(variable->key) & NAMED_OBJECT) return true;
+    }
+    return false;
+}
+
+bool cordon_has_named_variable(void) { return cordon_threads_visit(has_named, NULL); }
+
 static bool forget_if_other(struct variables *variables, void *unused) {
     (void)unused;
     if (variables == cordon_variables) return false;

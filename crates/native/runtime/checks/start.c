@@ -55,6 +55,7 @@ static void after_fork_in_parent(void) { after_fork(_IO_list_unlock); }
 
 static void after_fork_in_child(void) {
     cordon_forget_other_threads();
+    cordon_levels_forked();
     after_fork(_IO_list_resetlock);
 }
 

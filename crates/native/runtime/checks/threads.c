@@ -25,6 +25,7 @@ static bool has_key;
 static void detach(void *own) {
     struct records *records = own;
     cordon_stack_forget();
+    cordon_levels_leave();
     records->variables.finished_high = NULL;
     cordon_bins = NULL;
     cordon_freed = NULL;

@@ -180,6 +180,7 @@ static bool shrink_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (had_marks && !needs_marks) cordon_clear_marks(slot, usable_bytes(slot));
     set_tag(slot, bytes, origin, needs_marks ? BLOCK_MARKED : slot_state(slot));
     if (needs_marks) cordon_mark_surroundings(slot);
+    if (needs_marks && !in_watched_region(slot)) cordon_levels_note(CORDON_BLOCK_RENAMED);
     return true;
 }
 
@@ -225,6 +226,7 @@ static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
         cordon_annex_release(slot);
         cordon_pools_release(start, block_bytes(slot));
     }
+    if (cordon_mode && *origin_roles(slot_origin(slot)) & NAMED_FOR_FREED) cordon_levels_note(CORDON_NAMED_BLOCK_FREED);
     if (is_held_long(slot_origin(slot)) && cordon_contain_enabled) cordon_note_dangling(slot);
     size_t end = usable_bytes(slot);
     if (!in_watched_region(slot) && *shadow_of(start + end)) cordon_clear_marks(slot, end);

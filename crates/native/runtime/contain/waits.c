@@ -10,7 +10,7 @@
 #include "../record/waits.h"
 #include "undo.h"
 
-#define WAIT(call) (cordon_note_any_wait(), THEN_POLL(call))
+#define WAIT(call) (cordon_levels_wait(), cordon_note_any_wait(), THEN_POLL(call))
 
 WRAPPER int poll(struct pollfd *watched, nfds_t count, int timeout) {
     return WAIT(NEXT(poll)(watched, count, timeout));

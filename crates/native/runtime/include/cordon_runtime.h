@@ -30,6 +30,12 @@
  * check is armed. With neither, the program is dormant. It is safe while other threads run. */
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything);
 
+/* Comes before each wait for events. A server that was compiled with `--cordon-quiet` may then stop checking and logging. */
+void cordon_levels_wait(void);
+/* Each of these makes such a server alert. A block is renamed if it takes a named origin where it lies. */
+enum cordon_level_event { CORDON_FAULT_STOPPED, CORDON_BLOCK_RENAMED, CORDON_NAMED_BLOCK_FREED };
+void cordon_levels_note(enum cordon_level_event event);
+
 /* Drops this thread's records of stack variables. Call it before any jump that abandons frames by other means
  * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */
 void cordon_stack_forget(void);
