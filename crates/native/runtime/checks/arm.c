@@ -138,6 +138,8 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
     unlock(&cordon_units_lock);
 }
 
+bool cordon_is_armed(void) { return cordon_mode; }
+
 void cordon_go_on_marking(void) {
     if (cordon_is_arming) return;
     const uint64_t signals = hold_signals();

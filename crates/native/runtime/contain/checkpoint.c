@@ -21,6 +21,7 @@ static uint64_t arming;
 
 void cordon_undo_arming(bool complete) {
     if (!complete) cordon_batch_settle(); /* Dormant code reads with no commit. */
+    if (complete) cordon_contain_wake();
     if (complete && cordon_contain_enabled) cordon_expect_faults();
     if (complete != (__atomic_load_n(&arming, __ATOMIC_RELAXED) & 1)) __atomic_add_fetch(&arming, 1, __ATOMIC_SEQ_CST);
 }

@@ -36,7 +36,21 @@ struct attempt {
 /* The fault that a hook or the program is recovering from. It cannot be on the stack, which is about to be abandoned. */
 static __thread struct cordon_fault recovering;
 
+static bool is_resting;
+
+void cordon_contain_rest(void) {
+    cordon_contain_enable(false);
+    __atomic_store_n(&is_resting, true, __ATOMIC_SEQ_CST);
+    /* Another thread may have loaded a library meanwhile. */
+    if (cordon_is_armed()) cordon_contain_wake();
+}
+
+void cordon_contain_wake(void) {
+    if (__atomic_load_n(&is_resting, __ATOMIC_SEQ_CST)) cordon_contain_enable(true);
+}
+
 void cordon_contain_enable(bool enabled) {
+    is_resting = false;
     /* Releases of locks are not counted meanwhile, so no checkpoint may outlast a change. */
     if (enabled != cordon_contain_enabled) cordon_undo_invalidate();
     if (enabled) cordon_allow_redos();

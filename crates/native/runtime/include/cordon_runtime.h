@@ -29,6 +29,7 @@
  * ignores keys that this program lacks, and replaces the earlier call's names. With `everything`, every
  * check is armed. With neither, the program is dormant. It is safe while other threads run. */
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything);
+bool cordon_is_armed(void);
 
 /* Comes before each wait for events. A server that was compiled with `--cordon-quiet` may then stop checking and logging. */
 void cordon_levels_wait(void);
@@ -161,6 +162,10 @@ void cordon_note_stop(const struct cordon_fault *fault, enum cordon_decision dec
 void cordon_note_containment(const struct cordon_fault *fault, enum cordon_containment how);
 /* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
 void cordon_contain_enable(bool enabled);
+/* The first stops both, because the program has nothing that a signature names. The second starts them again if they have
+ * been stopped so, and comes when a new library or file's constructor arms the program. */
+void cordon_contain_rest(void);
+void cordon_contain_wake(void);
 /* Comes before the program gives up. If the cause may be an allocation that containment made fail, it takes that back, or
  * else ends the process and reports that. */
 void cordon_undo_failing(void);

@@ -188,6 +188,8 @@ static void arm(void) {
         if (armed) cordon_contain_enable(true);
         cordon_arm(names, count, detector);
         if (!armed) cordon_contain_enable(false);
+        /* The signatures may all be for bugs that this build no longer has. */
+        if (armed && !cordon_is_armed() && cordon_contain_wind_down()) cordon_contain_rest();
         armed_generation = generation;
     }
 }
