@@ -16,7 +16,8 @@ public:
         : runtime(*function.getParent()), function(function), frame(frame), globals(globals), sites(sites), unit(unit) {
     }
 
-    void run();
+    // A function that `isBrief` runs too seldom for speed to matter, so its checks are made small.
+    void run(bool isBrief);
 
     // The record that tells the runtime which site `instruction` is.
     llvm::Constant *siteOf(llvm::Instruction &instruction, uint64_t bytes = 0, unsigned flags = 0);

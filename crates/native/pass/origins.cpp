@@ -10,6 +10,7 @@
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/TargetParser/Triple.h"
+#include "llvm/Transforms/Utils/PromoteMemToReg.h"
 
 #include "runtime.h"
 
@@ -46,6 +47,13 @@ Values sourcesOf(Value *value, bool throughCalls = false) {
     Values sources;
     collectSources(value, sources, throughCalls);
     return sources;
+}
+
+// Whether this reads a local variable whose stores `collectSources` sees all of.
+bool isVariable(const Value *value) {
+    auto *load = dyn_cast<LoadInst>(value);
+    auto *variable = load ? dyn_cast<AllocaInst>(load->getPointerOperand()) : nullptr;
+    return variable && isAllocaPromotable(variable);
 }
 
 bool isSize(const Value *value) { return value->getType()->isIntegerTy(64) || value->getType()->isIntegerTy(32); }
@@ -216,10 +224,23 @@ private:
         if (pool.bytes) hookReturns(function, pool, inherited);
     }
 
+    // Whether the function only returns what another listed allocator has given it for the same size and origin.
+    bool returnsStandIn(Function &function, const Pool &pool, Value *returned) {
+        auto isSameSize = [&](Value *size) {
+            return all_of(sourcesOf(size), [&](Value *each) { return each == pool.bytes || isVariable(each); });
+        };
+        return all_of(sourcesOf(returned), [&](Value *source) {
+            auto *call = dyn_cast<CallBase>(source);
+            if (!call) return isVariable(source) || isa<ConstantPointerNull>(source);
+            const Argument *size = listed.lookup(call->getCalledFunction()).bytes;
+            return size && is_contained(forwarded.lookup(&function), call) && isSameSize(call->getArgOperand(size->getArgNo()));
+        });
+    }
+
     void hookReturns(Function &function, const Pool &pool, Value *number) {
         for (BasicBlock &block : function) {
             auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
-            if (!exit || block.getTerminatingMustTailCall()) continue;
+            if (!exit || block.getTerminatingMustTailCall() || returnsStandIn(function, pool, exit->getReturnValue())) continue;
             IRBuilder<> builder(exit);
             Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(pool.bytes, builder.getInt64Ty()),
                                   builder.CreateOr(number, pool.isUninitialised ? CORDON_UNINITIALISED : 0)};

@@ -181,7 +181,7 @@ private:
             resumed.function) {
             indirectCalls.expose(*resumed.function);
             gates.watch(resumed.start, waits);
-            addChecks(*resumed.function, original, resumed.frame, resumed.start);
+            addChecks(*resumed.function, original, resumed.frame, resumed.start, /*followsUnknowns=*/false, resumed.isBrief);
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
@@ -204,11 +204,12 @@ private:
         exportCopy(copy, original);
     }
 
-    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start, bool followsUnknowns = false) {
+    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start, bool followsUnknowns,
+                   bool isBrief = false) {
         settleCopy(copy, original);
         publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
         if (followsUnknowns) followUnknowns(copy, frame, globals);
-        Checker(copy, frame, globals, names.sites, unit).run();
+        Checker(copy, frame, globals, names.sites, unit).run(isBrief);
         callCheckedCopies(copy, checked);
     }
 

@@ -92,16 +92,23 @@ static bool enter(struct annex *annex) {
 }
 static void leave(struct annex *annex) { __atomic_store_n(&annex->is_busy, false, __ATOMIC_RELEASE); }
 
+/* A request often takes turns between a few pools, or between the parents of one. */
+static struct annex *turn_to_parent_of(const char *block) {
+    const struct slot parent = in_heap(block) ? slot_at(block) : (struct slot){0};
+    struct annex **link = parent.index ? link_of(parent) : NULL, *annex = link ? __atomic_load_n(link, __ATOMIC_ACQUIRE) : NULL;
+    if (annex) latest.parent = slot_start(parent), latest.link = link;
+    return annex && (size_t)(block - latest.parent) < annex->parent_bytes ? annex : NULL;
+}
+
 char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     struct annex *annex = latest.link ? __atomic_load_n(latest.link, __ATOMIC_ACQUIRE) : NULL;
-    if (UNLIKELY(!annex)) return NULL;
-    size_t from = block - latest.parent;
-    if (from >= annex->parent_bytes) {
+    if (UNLIKELY(!annex || (size_t)(block - latest.parent) >= annex->parent_bytes)) {
         /* One listed allocator often calls another. */
-        const struct piece *last = piece_at(annex, annex->count - 1);
-        bool is_last = annex->count && block == (char *)annex + last->offset;
-        return is_last && bytes == last->bytes && origin == last->origin ? block : NULL;
+        const struct piece *last = annex && annex->count ? piece_at(annex, annex->count - 1) : NULL;
+        if (last && block == (char *)annex + last->offset) return bytes == last->bytes && origin == last->origin ? block : NULL;
+        if (!(annex = turn_to_parent_of(block))) return NULL;
     }
+    size_t from = block - latest.parent;
     if (UNLIKELY(bytes - 1 >= annex->parent_bytes - from || !enter(annex))) return NULL;
     size_t count = annex->count;
     char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, stand_in_alignment(block, bytes));

@@ -43,11 +43,16 @@ static void remove_seized(struct loan *loan) {
     loan_count--;
 }
 
-void cordon_forget_loan(const char *block) {
-    for (size_t probe = 0; UNLIKELY(loan_count) && probe < PROBES_MAX; probe++) {
+static __attribute__((noinline)) COLD_ENTRY void forget_loan(const char *block) {
+    for (size_t probe = 0; loan_count && probe < PROBES_MAX; probe++) {
         struct loan *loan = place_for(block, probe);
         while ((loan->block & ~1UL) == (uintptr_t)block) seize(loan, (uintptr_t)block) ? remove_seized(loan) : (void)sched_yield();
     }
+}
+
+/* Redis asks for the size of nearly every block, so the usual case must save no registers. */
+void cordon_forget_loan(const char *block) {
+    if (UNLIKELY(loan_count)) forget_loan(block);
 }
 
 bool cordon_loan_has_spilled(const char *block, const char *end) {
