@@ -21,7 +21,7 @@ pub(crate) fn take(
     let mut variables = Vec::from_iter(SWITCHES.map(|(_, (name, _))| (name, None)));
     for option in arguments.extract_if(.., |it| it.as_encoded_bytes().starts_with(b"--cordon-")) {
         let known = SWITCHES.iter().find(|(name, _)| option == *name);
-        let (_, (name, value)) = known.ok_or_else(|| Error::Switch {
+        let &(_, (name, value)) = known.ok_or_else(|| Error::Switch {
             given: option.display().to_string(),
             known: SWITCHES.map(|(name, _)| name).join(", "),
         })?;

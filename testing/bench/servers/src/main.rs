@@ -29,7 +29,7 @@ struct Options {
     cordon: PathBuf,
     #[arg(long, value_delimiter = ',', default_value = "nginx,redis")]
     servers: Vec<Service>,
-    /// The first is the one that the others are compared with. By default, all
+    /// The first is the one that the others are compared with. By default, all that have not just one signature
     #[arg(long, value_delimiter = ',')]
     setups: Vec<Setup>,
     /// Other protected builds in each server's folder, to measure in the same turns
@@ -66,6 +66,8 @@ struct Bench<'a> {
 struct Row<'a> {
     setup: Setup,
     rival: Option<&'a str>,
+    /// The planted bug that is signed.
+    bug: Option<String>,
     samples: Vec<Sample>,
     arming_ms: Vec<f64>,
 }
@@ -84,30 +86,38 @@ fn milliseconds(time: Duration) -> f64 {
 impl<'a> Bench<'a> {
     fn new(options: &'a Options, service: Service) -> Result<Self> {
         let folder = options.work.canonicalize()?.join(service.name());
-        let mut rows = Vec::new();
+        let (replayer, mut rows) = (Replayer::new(&folder, service)?, Vec::new());
         for &setup in options.setups.iter().filter(|it| **it != Setup::NoHook || service.has_hook())
         {
             let has_rivals = setup.program(service) == service.protected_program();
             let rivals = options.rivals.iter().filter(|_| has_rivals).map(|name| Some(&**name));
-            for rival in [None].into_iter().chain(rivals) {
-                rows.push(Row { setup, rival, samples: Vec::new(), arming_ms: Vec::new() });
+            let bugs = match setup {
+                Setup::Planted => Vec::from_iter(replayer.bugs().map(Some)),
+                _ => vec![None],
+            };
+            for bug in bugs {
+                for rival in [None].into_iter().chain(rivals.clone()) {
+                    let (bug, samples, arming_ms) = (bug.clone(), Vec::new(), Vec::new());
+                    rows.push(Row { setup, rival, bug, samples, arming_ms });
+                }
             }
         }
-        Ok(Self { options, service, replayer: Replayer::new(&folder, service)?, folder, rows })
+        Ok(Self { options, service, replayer, folder, rows })
     }
 
-    fn start(&self, load: &Load, &Row { setup, rival, .. }: &Row, seed: u64) -> Result<Server> {
-        let (cordon, service) = (&self.options.cordon, self.service);
-        let has_signatures = matches!(setup, Setup::Signatures | Setup::NoHook);
+    fn start(&self, load: &Load, row: &Row, seed: u64) -> Result<Server> {
+        let (cordon, service, setup) = (&self.options.cordon, self.service, row.setup);
+        let table = self.replayer.table(setup, row.bug.as_deref(), seed);
+        let has_signatures = !table.certified.is_empty();
         // Objects that are older than the signatures are laid out differently, so the rounds take turns.
         let starts_armed = has_signatures && seed.is_multiple_of(2);
-        let first = self.replayer.table(starts_armed.then_some(seed));
-        let program = rival.unwrap_or(setup.program(service));
+        let first = if starts_armed { table.clone() } else { self.replayer.empty_table() };
+        let program = row.rival.unwrap_or(setup.program(service));
         let mut server = Server::start(cordon, &self.folder, service, setup, program, &first)?;
         load.isolate(server.pid())?;
         load.fill(service, server.port)?;
         if has_signatures && !starts_armed {
-            server.arm(&self.replayer.table(Some(seed)))?;
+            server.arm(&table)?;
         }
         Ok(server)
     }
@@ -131,7 +141,7 @@ impl<'a> Bench<'a> {
                 memory_mb: server::peak_memory_mb(all[at].pid())?,
             });
         }
-        let armed = self.replayer.table(Some(seed));
+        let armed = self.replayer.table(Setup::Signatures, None, seed);
         for (row, server) in self.rows.iter_mut().zip(&mut all) {
             if row.setup == Setup::Dormant {
                 // A server arms itself before it handles its next input.
@@ -148,9 +158,9 @@ impl<'a> Bench<'a> {
         let name = self.service.name();
         writeln!(
             table,
-            "{name:20}   req/s  share (range)     CPU us  share (range)     p99 ms  peak MB"
+            "{name:32}   req/s  share (range)     CPU us  share (range)     p99 ms  peak MB"
         )?;
-        for Row { setup, rival, samples, arming_ms } in &self.rows {
+        for Row { setup, rival, bug, samples, arming_ms } in &self.rows {
             let median = |of: fn(&Sample) -> f64| quantile(samples.iter().map(of), 0.5);
             let share = |of: fn(&Sample) -> f64| {
                 let shares =
@@ -160,8 +170,12 @@ impl<'a> Bench<'a> {
             };
             write!(
                 table,
-                "{:20} {:7.0}  {} {:7.2}  {} {:7.2} {:8.1}",
-                format!("{setup:?} {}", rival.unwrap_or_default()),
+                "{:32} {:7.0}  {} {:7.2}  {} {:7.2} {:8.1}",
+                format!(
+                    "{} {}",
+                    bug.clone().unwrap_or(format!("{setup:?}")),
+                    rival.unwrap_or_default()
+                ),
                 median(|it| it.per_second),
                 share(|it| it.per_second),
                 median(|it| it.cpu_us),
@@ -186,7 +200,8 @@ fn main() -> Result<()> {
     let mut options = Options::parse();
     options.cordon = options.cordon.canonicalize()?;
     if options.setups.is_empty() {
-        options.setups = Setup::value_variants().to_vec();
+        let is_usual = |it: &&Setup| !matches!(it, Setup::Patched | Setup::Planted | Setup::Drawn);
+        options.setups = Setup::value_variants().iter().filter(is_usual).copied().collect();
     }
     let (load, mut table) = (Load::new()?, String::new());
     for &service in &options.servers {

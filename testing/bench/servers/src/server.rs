@@ -21,6 +21,12 @@ pub enum Setup {
     Asan,
     /// No signature
     Dormant,
+    /// One signature, whose site and object the build lacks
+    Patched,
+    /// The signature of one planted bug, with a row for each
+    Planted,
+    /// One signature that each round draws from the whole program
+    Drawn,
     /// 32 signatures, as the example ships
     Signatures,
     /// 32 signatures, without the example's hook

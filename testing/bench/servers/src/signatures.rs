@@ -4,7 +4,7 @@
 //! in four is a use after free, and the rest are overruns. Four come from the functions that allocate for
 //! nearly every request, and the others from the whole program.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use crate::server::Setup;
 use crate::traffic::Service;
 
 const SIGNATURES: usize = 32;
@@ -34,7 +35,7 @@ pub fn files_in(folder: &Path) -> Result<BTreeSet<PathBuf>> {
 pub struct Replayer {
     bundle: Arc<Bundle>,
     folder: PathBuf,
-    planted: BTreeSet<BugName>,
+    planted: BTreeMap<String, BugName>,
     /// A site and an object, for each allocation and for the hot ones.
     all: Vec<(SiteKey, SiteKey)>,
     hot: Vec<(SiteKey, SiteKey)>,
@@ -50,7 +51,7 @@ impl Replayer {
         let hot = Vec::from_iter(hot.copied());
         ensure!(hot.len() >= HOT_SIGNATURES, "the program lacks its hot functions");
 
-        let (cache, mut planted) = (tempfile::tempdir()?, BTreeSet::new());
+        let (cache, mut planted) = (tempfile::tempdir()?, BTreeMap::new());
         let sandbox = Sandbox::new(bundle.clone(), cache.path());
         for bug in files_in(&folder.join("attacks"))? {
             let name = files_in(&bug)?.iter().find_map(|attack| {
@@ -60,16 +61,36 @@ impl Replayer {
                     _ => None,
                 }
             });
-            planted.insert(name.with_context(|| format!("no attack in {bug:?} faults"))?);
+            let name = name.with_context(|| format!("no attack in {bug:?} faults"))?;
+            planted.insert(bug.file_name().unwrap_or_default().display().to_string(), name);
         }
         Ok(Self { bundle, folder: folder.into(), planted, all, hot })
     }
 
-    /// The table has no signature unless there is a seed.
-    pub fn table(&self, seed: Option<u64>) -> Table {
+    pub fn bugs(&self) -> impl Iterator<Item = String> {
+        self.planted.keys().cloned()
+    }
+
+    pub fn empty_table(&self) -> Table {
         let tolerated = Some(self.bundle.tolerated().iter().copied().collect());
-        let Some(seed) = seed else { return Table { tolerated, ..Table::default() } };
-        let (mut rng, mut certified) = (StdRng::seed_from_u64(seed), self.planted.clone());
+        Table { tolerated, ..Table::default() }
+    }
+
+    pub fn table(&self, setup: Setup, bug: Option<&str>, seed: u64) -> Table {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let overrun = |&(site, object): &(_, _)| BugName { class: Class::Bounds, site, object };
+        let certified = match setup {
+            Setup::Signatures | Setup::NoHook => self.many_names(rng),
+            Setup::Planted => bug.map(|bug| self.planted[bug]).into_iter().collect(),
+            Setup::Drawn => self.all.choose(&mut rng).map(overrun).into_iter().collect(),
+            Setup::Patched => SiteKey::new(1).map(|it| overrun(&(it, it))).into_iter().collect(),
+            _ => BTreeSet::new(),
+        };
+        Table { certified, ..self.empty_table() }
+    }
+
+    fn many_names(&self, mut rng: StdRng) -> BTreeSet<BugName> {
+        let mut certified = BTreeSet::from_iter(self.planted.values().copied());
         while certified.len() < SIGNATURES {
             let drawn = certified.len() - self.planted.len();
             let choices = if drawn < HOT_SIGNATURES { &self.hot } else { &self.all };
@@ -77,7 +98,7 @@ impl Replayer {
             let class = if drawn % 4 == 3 { Class::Freed } else { Class::Bounds };
             certified.insert(BugName { class, site, object });
         }
-        Table { certified, tolerated, ..Table::default() }
+        certified
     }
 
     pub fn time_benign_replays(&self, rounds: u64) -> Result<Vec<Duration>> {

@@ -9,6 +9,7 @@ mod enlarging;
 mod histories;
 mod leaking;
 mod lifetimes;
+mod quiet;
 mod recording;
 mod resuming;
 mod rewinding;
