@@ -20,6 +20,13 @@ uint32_t nameOf(const GlobalValue &function) {
     return uint32_t(xxh3_64bits(file + " " + function.getName().str())) & ~CORDON_LINK_TO_ORIGIN;
 }
 
+// The optimiser may have dropped the mark of the pass's own stores, and an extra test does no harm.
+bool setsOrigin(const Instruction &instruction) {
+    auto *store = dyn_cast<StoreInst>(&instruction);
+    return store && store->isVolatile() && store->getValueOperand()->getType()->isIntegerTy(32) &&
+           !isa<Constant>(store->getValueOperand());
+}
+
 // The function that `cordon_attempt` is given.
 Function *workOf(const CallBase &call) {
     const bool isAttempt = call.getCalledOperand()->getName() == "cordon_attempt" && call.arg_size() == 3;
@@ -40,7 +47,7 @@ CallBase *dispatchOf(Function &work) {
 
 Gates::Gates(Module &module, Unit &unit) : module(module), unit(unit) {
     const StringRef rule = getenv("CORDON_QUIET") ?: "";
-    linksCallees = rule != "sites";
+    followsCallers = rule != "sites";
     if (rule.empty() || isHarness()) return;
     Constant *zero = ConstantInt::get(Type::getInt8Ty(module.getContext()), 0);
     placeholder = new GlobalVariable(module, zero->getType(), false, GlobalValue::PrivateLinkage, zero, "cordon.gates");
@@ -82,7 +89,7 @@ Constant *Gates::add(Function &original) {
         auto *load = dyn_cast<LoadInst>(&instruction);
         if (load && load->getPointerOperand() == Unit::firstOrigin(module)) linkOrigins(*load);
         auto *call = dyn_cast<CallBase>(&instruction);
-        if (!call || isa<IntrinsicInst>(call) || !linksCallees) continue;
+        if (!call || isa<IntrinsicInst>(call) || !followsCallers) continue;
         if (auto *callee = dyn_cast<GlobalValue>(call->getCalledOperand())) callees.insert(callee);
         if (Function *work = workOf(*call)) callees.insert(work);
     }
@@ -90,19 +97,21 @@ Constant *Gates::add(Function &original) {
     return gate();
 }
 
+void Gates::callIf(uint8_t bit, StringRef name, Instruction *before) {
+    IRBuilder<> builder(before);
+    Value *bits = bookkeeping(builder.CreateLoad(builder.getInt8Ty(), gate()));
+    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(builder.CreateAnd(bits, bit)), before));
+    Runtime(module).callSparingly(builder, name, {});
+}
+
 void Gates::watch(Instruction *start, const Waits &waits) {
     if (!placeholder) return;
-    SmallVector<Instruction *> places = {start};
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(*start->getFunction())))) {
         auto *call = dyn_cast<CallBase>(instruction);
-        if (call && !call->isMustTailCall() && waits.mayWait(*call)) places.push_back(afterCall(*call));
+        if (call && !call->isMustTailCall() && waits.mayWait(*call)) callIf(CORDON_GATE_NEAR, "cordon_check_near", afterCall(*call));
+        if (!followsCallers && setsOrigin(*instruction)) callIf(CORDON_GATE_CHECKED, "cordon_check_origin", instruction->getNextNode());
     }
-    for (Instruction *place : places) {
-        IRBuilder<> builder(place);
-        Value *bits = bookkeeping(builder.CreateLoad(builder.getInt8Ty(), gate()));
-        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(builder.CreateAnd(bits, CORDON_GATE_NEAR)), place));
-        Runtime(module).callSparingly(builder, "cordon_check_near", {});
-    }
+    callIf(CORDON_GATE_NEAR, "cordon_check_near", start);
 }
 
 // The hook takes its checkpoint only if the server is alert by then, and the callee's own gate would come too late.
@@ -133,7 +142,7 @@ void Gates::emit() {
     // Other files may call a function by another name.
     for (const GlobalAlias &alias : module.aliases()) {
         const auto *function = dyn_cast_or_null<Function>(alias.getAliaseeObject());
-        if (!function || !function->hasPrologueData() || !linksCallees) continue;
+        if (!function || !function->hasPrologueData() || !followsCallers) continue;
         functions.push_back({nameOf(alias), 0, 0});
         links.push_back(nameOf(*function));
         finishFunction();
@@ -145,7 +154,8 @@ void Gates::emit() {
     Constant *fields = ConstantStruct::getAnon({
         ConstantPointerNull::get(builder.getPtrTy()),
         Unit::firstOrigin(module),
-        builder.getInt64(functions.size()),
+        builder.getInt32(functions.size()),
+        builder.getInt32(followsCallers),
         gates,
         unit.table(bytesOf(module.getContext(), ArrayRef(functions)), true),
         unit.table(ConstantDataArray::get(module.getContext(), links), true),

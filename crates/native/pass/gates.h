@@ -17,7 +17,8 @@ public:
     // Returns the byte that sends `original` to its copies. That is the module's one flag, unless the build has gates.
     // The sites that the unit gets from now until the next call are this function's.
     llvm::Constant *add(llvm::Function &original);
-    // Makes a copy of that function tell the runtime if it is near a bug, from `start` on and after each wait.
+    // Makes a copy of that function tell the runtime if it is near a bug, from `start` on and after each wait, or is about
+    // to allocate for a named origin.
     void watch(llvm::Instruction *start, const Waits &waits);
     // Comes before the copies are made. A hook's work that only calls through a pointer then counts as that callee.
     void announceWork(llvm::Function &function);
@@ -26,6 +27,7 @@ public:
 
 private:
     llvm::Constant *gate() const;
+    void callIf(uint8_t bit, llvm::StringRef name, llvm::Instruction *before);
     void finishFunction();
     void linkOrigins(llvm::LoadInst &first);
 
@@ -34,7 +36,7 @@ private:
     llvm::GlobalVariable *placeholder = nullptr;
     std::vector<cordon_function> functions;
     std::vector<uint32_t> links;
-    bool linksCallees;
+    bool followsCallers;
 };
 
 } // namespace cordon

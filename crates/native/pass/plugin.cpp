@@ -171,9 +171,11 @@ private:
         Function *below = checkCopy(copy, original, /*followsUnknowns=*/false);
         Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
-        const SmallVector<CallBase *> points = findResumePoints(original, waits);
-        if (!points.empty()) shareTypeNumbers(original);
         const bool livesLong = waits.livesLong(original);
+        // `--cordon-few-resumes` is described in compiler/src/switches.rs.
+        const bool mayResume = livesLong || !getenv("CORDON_FEW_RESUMES");
+        const SmallVector<CallBase *> points = mayResume ? findResumePoints(original, waits) : SmallVector<CallBase *>();
+        if (!points.empty()) shareTypeNumbers(original);
         Variables ownFrame;
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
         clearMargins(original, ownFrame);

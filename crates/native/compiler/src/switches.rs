@@ -5,12 +5,14 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 3] = [
+const SWITCHES: [(&str, (&str, &str)); 4] = [
     // QUIET-COMMENT
     ("--cordon-quiet", ("CORDON_QUIET", "callers")),
     ("--cordon-quiet=sites", ("CORDON_QUIET", "sites")),
     // POOLS-COMMENT
     ("--cordon-bare-pools", ("CORDON_BARE_POOLS", "")),
+    // RESUMES-COMMENT
+    ("--cordon-few-resumes", ("CORDON_FEW_RESUMES", "")),
 ];
 
 /// Takes these options out of a command line, and returns the value or the absence of each variable. A later entry

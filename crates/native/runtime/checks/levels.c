@@ -38,7 +38,7 @@ static void set_gates(uint8_t kept, uint8_t added) {
 }
 
 static void set_alert(bool is_alert) {
-    set_gates(CORDON_GATE_NEAR, is_alert ? CORDON_GATE_ALERT : 0);
+    set_gates(CORDON_GATE_NEAR | CORDON_GATE_CHECKED, is_alert ? CORDON_GATE_ALERT : 0);
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = is_alert;
 }
 
@@ -86,13 +86,18 @@ COLD_ENTRY void cordon_check_near(void) {
     if (UNLIKELY(!is_near)) come_near();
 }
 
+/* The same for CORDON_GATE_CHECKED. The allocation that follows can then take a checkpoint. */
+COLD_ENTRY void cordon_check_origin(void) {
+    if (UNLIKELY(*origin_roles(cordon_origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED))) cordon_check_near();
+}
+
 /* Compiled code calls this before a hook whose work will call `callee`. pass/copies.cpp writes these bytes. */
 void cordon_check_work(const uint8_t *callee) {
     if (level == FIXED || is_near || !cordon_is_compiled((const char *)callee)) return;
     if (!memcmp(callee, "\xf3\x0f\x1e\xfa", 4)) callee += 4;
     int32_t distance;
     memcpy(&distance, callee + 2, sizeof distance);
-    if (callee[0] == 0x80 && callee[1] == 0x3d && callee[7 + distance] & CORDON_GATE_NEAR) come_near();
+    if (callee[0] == 0x80 && callee[1] == 0x3d && callee[7 + distance] & (CORDON_GATE_NEAR | CORDON_GATE_CHECKED)) come_near();
 }
 
 void cordon_levels_leave(void) {

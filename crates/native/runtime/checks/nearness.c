@@ -1,5 +1,5 @@
 /* Works out which functions are near a signed bug. Those are the ones with a named site, variable or origin, and all
- * that reach them by direct calls. Everything here needs `cordon_units_lock`. */
+ * that reach them by direct calls. `--cordon-quiet=sites` counts fewer. Everything here needs `cordon_units_lock`. */
 #include <string.h>
 
 #include "checks.h"
@@ -24,7 +24,8 @@ static bool leads_near(const struct cordon_unit *unit, uint32_t link) {
     return link == number ? *word_of(link) >> link % 64 & 1 : has_named_origin(unit, number, number + 1);
 }
 
-static void set_near(const struct cordon_gates *list, size_t number) {
+static void set_near(const struct cordon_gates *list, size_t number, bool has_variable) {
+    if (!list->follows_callers && !has_variable) return (void)(list->gates[number] |= CORDON_GATE_CHECKED);
     list->gates[number] |= CORDON_GATE_FOUND;
     *word_of(list->functions[number].name) |= 1UL << list->functions[number].name % 64;
 }
@@ -34,7 +35,8 @@ static void find_named_sites(const struct cordon_gates *list) {
     for (uint32_t at = cordon_next_named(list->unit, 0); at < list->unit->site_count; at = cordon_next_named(list->unit, at + 1)) {
         while (number < list->count && list->functions[number].sites_end <= at) number++;
         /* Any further records repeat those of variables. */
-        if (number < list->count) set_near(list, number);
+        const struct cordon_site *site = &list->unit->sites[at];
+        if (number < list->count) set_near(list, number, site->flags & CORDON_SITE_STATIC && roles_of(site->key) & NAMED_OBJECT);
     }
 }
 
@@ -42,8 +44,8 @@ static void find_named_sites(const struct cordon_gates *list) {
 static bool find_callers(const struct cordon_gates *list) {
     bool has_found = false;
     for (size_t number = 0, at = 0; number < list->count; at = list->functions[number++].links_end) {
-        for (; at < list->functions[number].links_end && !(list->gates[number] & CORDON_GATE_FOUND); at++) {
-            if (leads_near(list->unit, list->links[at])) set_near(list, number), has_found = true;
+        for (; at < list->functions[number].links_end && !(list->gates[number] & (CORDON_GATE_FOUND | CORDON_GATE_CHECKED)); at++) {
+            if (leads_near(list->unit, list->links[at])) set_near(list, number, false), has_found = true;
         }
     }
     return has_found;
@@ -58,7 +60,7 @@ void cordon_find_near(void) {
     }
     for (const struct cordon_gates *list = cordon_gates; list; list = list->next) {
         for (uint8_t *gate = list->gates; gate < list->gates + list->count; gate++)
-            *gate = CORDON_GATE_ALERT | (*gate & CORDON_GATE_FOUND ? CORDON_GATE_NEAR : 0);
+            *gate = CORDON_GATE_ALERT | (*gate & CORDON_GATE_CHECKED) | (*gate & CORDON_GATE_FOUND ? CORDON_GATE_NEAR : 0);
     }
 }
 

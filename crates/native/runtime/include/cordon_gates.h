@@ -10,8 +10,10 @@ enum {
     CORDON_GATE_ALERT = 1,
     /* The function is near a signed bug, so its checked copy calls `cordon_check_near`. */
     CORDON_GATE_NEAR = 2,
+    /* It has a named site or origin, so it runs checked, and calls `cordon_check_origin` before it allocates. */
+    CORDON_GATE_CHECKED = 4,
     /* Only while the runtime works out which functions are near. */
-    CORDON_GATE_FOUND = 4,
+    CORDON_GATE_FOUND = 8,
 };
 
 /* Each function's sites and links follow those of the function before it. */
@@ -28,7 +30,9 @@ struct cordon_function {
 struct cordon_gates {
     struct cordon_gates *next;
     const struct cordon_unit *unit;
-    uint64_t count;
+    uint32_t count;
+    /* With `--cordon-quiet=sites` this is 0. Only a function with a named variable is then near, and no link is a call. */
+    uint32_t follows_callers;
     uint8_t *gates;
     const struct cordon_function *functions;
     const uint32_t *links;

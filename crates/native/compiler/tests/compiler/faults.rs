@@ -1,6 +1,6 @@
 //! Every planted bug is found, by either half of its name, and nothing else is.
 
-use cordon_native::{BugName, Class, Sides, SiteKey};
+use cordon_native::{BugName, Class, Sides, SiteKey, Sites};
 
 use crate::rig::{Armed, Folder, INCLUDE, Program, absent_key, source};
 
@@ -284,4 +284,26 @@ fn a_crash_in_an_unchecked_library_is_not_blamed_on_another_access() {
             assert!(program.crashes(&case, Armed::Fully), "{case}, {level} {library}");
         }
     }
+}
+
+#[test]
+fn containment_that_rests_starts_again_when_a_library_with_a_named_site_is_loaded() {
+    let folder = Folder::new();
+    folder.write("late.c", "void store(volatile char *at) { *at = 1; }");
+    folder.compile("-O2 -fPIC -shared late.c -o late.so");
+    let sites = Sites::read(&std::fs::read(folder.path("late.so")).unwrap()).unwrap();
+    let site = sites.iter().find(|(_, site)| site.function == "store").unwrap().0;
+    folder.write(
+        "loader.c",
+        r#"#include <dlfcn.h>
+        #include "cordon_runtime.h"
+        #include "probe.h"
+        CASE(loads) {
+            cordon_contain_rest();
+            EXPECT(!cordon_is_armed() && !cordon_contain_enabled);
+            EXPECT(dlopen("./late.so", RTLD_NOW) && cordon_is_armed() && cordon_contain_enabled);
+        }"#,
+    );
+    let name = BugName { class: Class::Bounds, site, object: absent_key() };
+    assert_eq!(folder.build(&format!("loader.c {INCLUDE}")).run("loads", Armed::For(name)), None);
 }

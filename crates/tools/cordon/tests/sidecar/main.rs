@@ -88,6 +88,16 @@ fn a_fault_is_judged_by_the_first_rule_that_applies() {
 }
 
 #[test]
+fn a_server_records_nothing_while_its_signatures_are_all_for_code_that_it_lacks() {
+    let (absent, present) = (name(1 << 30, 0), name(1, 2));
+    for (names, expected) in [(vec![absent], "1"), (vec![absent, present], "2 recording")] {
+        let host = Host::new();
+        let (mut server, _agent) = host.linked("", &certified(names));
+        assert_eq!(server.ask("armed"), expected);
+    }
+}
+
+#[test]
 fn each_stop_names_its_own_client_and_no_other_outcome_names_any() {
     let (host, table) = (Host::new(), certified([name(1, 2)]));
     let (mut server, mut agent) = host.linked("", &table);

@@ -22,11 +22,15 @@ _Alignas(4096) volatile uint64_t cordon_generation_page[512];
 bool cordon_has_served;
 
 static size_t armed;
-static bool armed_everything, recording, torn;
+static bool armed_everything, has_named_site, recording, torn;
+/* The program has every site but this one. */
+enum { ABSENT_SITE = 1 << 30 };
 
 /* In the test of torn tables, every name's object is the length of its table. */
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {
     armed = count;
+    has_named_site = false;
+    for (size_t i = 0; i < count; i++) has_named_site |= names[i].site != ABSENT_SITE;
     armed_everything = everything;
     for (size_t i = 0; i < count; i++) torn |= names[i].object != count;
 }
@@ -35,6 +39,8 @@ void cordon_poll(void) { cordon_live_refresh(); }
 struct cordon_limits cordon_limits_hand_over(void) { return (struct cordon_limits){0}; }
 void cordon_limits_take_back(struct cordon_limits wide) { (void)wide; }
 void cordon_contain_enable(bool enabled) { recording = enabled; }
+bool cordon_is_armed(void) { return armed_everything || has_named_site; }
+void cordon_contain_rest(void) { recording = false; }
 bool cordon_contain_wind_down(void) { return true; }
 void cordon_undo_bare_fork(void) {}
 
