@@ -58,7 +58,8 @@ def level_offset(program: Path) -> int:
 
 def is_quiet(server: Guarded, offset: int) -> bool:
     process = Path(f"/proc/{server.process.pid}")
-    start = int((process / "maps").read_text().partition("-")[0], 16)
+    program = str((process / "exe").resolve())
+    start = next(int(line.partition("-")[0], 16) for line in (process / "maps").read_text().splitlines() if line.endswith(program))
     with open(process / "mem", "rb", buffering=0) as memory:
         memory.seek(start + offset)
         return memory.read(1) == b"\0"

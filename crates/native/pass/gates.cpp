@@ -104,14 +104,14 @@ void Gates::callIf(uint8_t bit, StringRef name, Instruction *before) {
     Runtime(module).callSparingly(builder, name, {});
 }
 
-void Gates::watch(Instruction *start, const Waits &waits) {
+void Gates::watch(Function &copy, const Waits &waits) {
     if (!placeholder) return;
-    for (Instruction *instruction : to_vector(make_pointer_range(instructions(*start->getFunction())))) {
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
         auto *call = dyn_cast<CallBase>(instruction);
         if (call && !call->isMustTailCall() && waits.mayWait(*call)) callIf(CORDON_GATE_NEAR, "cordon_check_near", afterCall(*call));
         if (!followsCallers && setsOrigin(*instruction)) callIf(CORDON_GATE_CHECKED, "cordon_check_origin", instruction->getNextNode());
     }
-    callIf(CORDON_GATE_NEAR, "cordon_check_near", start);
+    callIf(CORDON_GATE_NEAR, "cordon_check_near", &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
 }
 
 // The hook takes its checkpoint only if the server is alert by then, and the callee's own gate would come too late.

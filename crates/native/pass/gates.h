@@ -17,9 +17,9 @@ public:
     // Returns the byte that sends `original` to its copies. That is the module's one flag, unless the build has gates.
     // The sites that the unit gets from now until the next call are this function's.
     llvm::Constant *add(llvm::Function &original);
-    // Makes a copy of that function tell the runtime if it is near a bug, from `start` on and after each wait, or is about
+    // Makes a copy of that function tell the runtime if it is near a bug, at its start and after each wait, or is about
     // to allocate for a named origin.
-    void watch(llvm::Instruction *start, const Waits &waits);
+    void watch(llvm::Function &copy, const Waits &waits);
     // Comes before the copies are made. A hook's work that only calls through a pointer then counts as that callee.
     void announceWork(llvm::Function &function);
     // Comes after the last function's sites.

@@ -89,15 +89,15 @@ public:
         for (Function *function : functions) gates.announceWork(*function);
         globals = padGlobals(module, names.sites, unit);
         requireWrappedLibraries(module);
-        const Waits waits(module);
+        waits.emplace(module);
         for (Function *function : functions) {
             markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
             // This would hide a jump from `markJumps`, which leaves an ordinary call for targets in the C library.
             indirectCalls.expose(*checked[function]);
             // Any other dormant function keeps its tail calls, since nothing is added to its end.
-            if (waits.livesLong(*function)) markJumps(*function, /*isChecked=*/false);
+            if (waits->livesLong(*function)) markJumps(*function, /*isChecked=*/false);
         }
-        for (Function *function : functions) instrument(*function, waits);
+        for (Function *function : functions) instrument(*function);
         gates.emit();
         undo::instrument(module, cloned);
         mentionReplacedCallees();
@@ -163,18 +163,17 @@ private:
         return below;
     }
 
-    void instrument(Function &original, const Waits &waits) {
+    void instrument(Function &original) {
         Function &copy = *checked[&original];
         cloned.push_back({&original, {&copy}, {}});
         Constant *gate = gates.add(original);
-        gates.watch(&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), waits);
         Function *below = checkCopy(copy, original, /*followsUnknowns=*/false);
         Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
-        const bool livesLong = waits.livesLong(original);
+        const bool livesLong = waits->livesLong(original);
         // `--cordon-few-resumes` is described in compiler/src/switches.rs.
         const bool mayResume = livesLong || !getenv("CORDON_FEW_RESUMES");
-        const SmallVector<CallBase *> points = mayResume ? findResumePoints(original, waits) : SmallVector<CallBase *>();
+        const SmallVector<CallBase *> points = mayResume ? findResumePoints(original, *waits) : SmallVector<CallBase *>();
         if (!points.empty()) shareTypeNumbers(original);
         Variables ownFrame;
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
@@ -182,7 +181,6 @@ private:
         if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame, gate);
             resumed.function) {
             indirectCalls.expose(*resumed.function);
-            gates.watch(resumed.start, waits);
             addChecks(*resumed.function, original, resumed.frame, resumed.start, /*followsUnknowns=*/false, resumed.isBrief);
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
@@ -212,6 +210,8 @@ private:
         publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
         if (followsUnknowns) followUnknowns(copy, frame, globals);
         Checker(copy, frame, globals, names.sites, unit).run(isBrief);
+        // The checks tell from a function's calls what its reads are for, so these must come later.
+        gates.watch(copy, *waits);
         callCheckedCopies(copy, checked);
     }
 
@@ -219,6 +219,7 @@ private:
     Names &names;
     Unit unit;
     Gates gates;
+    std::optional<Waits> waits;
     IndirectCalls indirectCalls;
     Variables globals;
     Rooms rooms;
