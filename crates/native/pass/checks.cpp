@@ -289,7 +289,7 @@ void Checker::noteExemptReads() {
     }
 }
 
-void Checker::run(bool isBrief) {
+void Checker::run() {
     std::vector<Access> accesses;
     std::vector<Instruction *> others;
     const auto unchecked = to_vector(make_pointer_range(instructions(function)));
@@ -313,7 +313,7 @@ void Checker::run(bool isBrief) {
             grouped = stretches.size();
         }
         const Access &leader = *stretches.front().second.front();
-        Value *shadow = isBrief ? nullptr : shadowOf(*leader.instruction, leader.anchor);
+        Value *shadow = shadowOf(*leader.instruction, leader.anchor);
         for (const auto &neighbours : make_second_range(stretches)) checkShadow(neighbours, shadow);
     }
     for (Instruction *instruction : others) {
@@ -467,7 +467,6 @@ Value *Checker::shadowOf(Instruction &before, Value *anchor) {
 }
 
 // `neighbours` have the same anchor and stretch. All are tested before the first, and close ones share a test.
-// With no `shadow`, the runtime makes that test too, which takes half the code.
 void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
     struct Test {
         Granules granules;
@@ -487,13 +486,11 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
     IRBuilder<> builder(neighbours.front()->instruction);
     for (const auto &[granules, accesses] : tests) {
         builder.SetInsertPoint(neighbours.front()->instruction);
-        if (shadow) {
-            Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);
-            Type *type = builder.getIntNTy(8 * PowerOf2Ceil(granules.count()));
-            Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
-            if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
-            builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
-        }
+        Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);
+        Type *type = builder.getIntNTy(8 * PowerOf2Ceil(granules.count()));
+        Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
+        if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
+        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
         for (ArrayRef<const Access *> rest = accesses; !rest.empty();) rest = rest.drop_front(lookCloser(builder, rest));
     }
     labelForCrashes(*neighbours.front()->instruction);

@@ -16,8 +16,7 @@ public:
         : runtime(*function.getParent()), function(function), frame(frame), globals(globals), sites(sites), unit(unit) {
     }
 
-    // A function that `isBrief` runs too seldom for speed to matter, so its checks are made small.
-    void run(bool isBrief);
+    void run();
 
     // The record that tells the runtime which site `instruction` is.
     llvm::Constant *siteOf(llvm::Instruction &instruction, uint64_t bytes = 0, unsigned flags = 0);

@@ -181,7 +181,7 @@ private:
         if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame, gate);
             resumed.function) {
             indirectCalls.expose(*resumed.function);
-            addChecks(*resumed.function, original, resumed.frame, resumed.start, /*followsUnknowns=*/false, resumed.isBrief);
+            addChecks(*resumed.function, original, resumed.frame, resumed.start);
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
@@ -204,12 +204,11 @@ private:
         exportCopy(copy, original);
     }
 
-    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start, bool followsUnknowns,
-                   bool isBrief = false) {
+    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start, bool followsUnknowns = false) {
         settleCopy(copy, original);
         publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
         if (followsUnknowns) followUnknowns(copy, frame, globals);
-        Checker(copy, frame, globals, names.sites, unit).run(isBrief);
+        Checker(copy, frame, globals, names.sites, unit).run();
         // The checks tell from a function's calls what its reads are for, so these must come later.
         gates.watch(copy, *waits);
         callCheckedCopies(copy, checked);

@@ -171,9 +171,6 @@ public:
         }
         for (auto &point : points) bufferBytes = std::max(bufferBytes, bytesFor(point.second));
         Resumed resumed = copy();
-        for (auto part = scc_begin(&original); !part.isAtEnd(); ++part)
-            resumed.isBrief &= !part.hasCycle() || none_of(*part, [&](BasicBlock *block) { return points.contains(block); });
-        if (resumed.isBrief && !original.hasOptNone()) resumed.function->addFnAttr(Attribute::MinSize);
         divert(*resumed.function);
         for (auto &point : points) resumed.points.push_back(callBefore[point.first]);
         return resumed;

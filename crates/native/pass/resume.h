@@ -35,8 +35,6 @@ struct Resumed {
     // The original's variables, and the place from which the copy knows their addresses.
     Variables frame;
     llvm::Instruction *start = nullptr;
-    // Whether no point is in a loop, so that the copy soon returns, and runs only once in each thread that is armed in it.
-    bool isBrief = true;
     // The calls that got their test.
     llvm::SmallVector<llvm::CallBase *> points;
 };
