@@ -292,7 +292,7 @@ fn containment_that_rests_starts_again_when_a_library_with_a_named_site_is_loade
     folder.write("late.c", "void store(volatile char *at) { *at = 1; }");
     folder.compile("-O2 -fPIC -shared late.c -o late.so");
     let sites = Sites::read(&std::fs::read(folder.path("late.so")).unwrap()).unwrap();
-    let site = sites.iter().find(|(_, site)| site.function == "store").unwrap().0;
+    let site = sites.iter().find(|(_, site)| &*site.function == "store").unwrap().0;
     folder.write(
         "loader.c",
         r#"#include <dlfcn.h>
@@ -306,4 +306,19 @@ fn containment_that_rests_starts_again_when_a_library_with_a_named_site_is_loade
     );
     let name = BugName { class: Class::Bounds, site, object: absent_key() };
     assert_eq!(folder.build(&format!("loader.c {INCLUDE}")).run("loads", Armed::For(name)), None);
+}
+
+#[test]
+fn finds_bugs_in_c_that_has_gates() {
+    finds_every_bug("bugs.c", "-O2 --cordon-quiet bugs.c allocators.c");
+}
+
+#[test]
+fn the_options_for_dormant_speed_miss_no_bug_in_a_program_that_starts_armed() {
+    let program =
+        Program::build("-O2 --cordon-bare-pools --cordon-few-resumes bugs.c allocators.c");
+    let source = source("bugs.c");
+    for case in program.cases().iter().filter(|it| !source.contains(&format!("LATE_CASE({it})"))) {
+        assert_eq!(format!("{:?}", program.name_of(case).class), expected(&source, case)[0]);
+    }
 }

@@ -56,6 +56,17 @@ static void count(unsigned index) {
     if (index == BYTES) *nowhere = 1;
 }
 
+/* The checks let this function read a freed block, since it does nothing but free that. */
+APART static void release_text(char *text) { free(text - text[-1]); }
+static void (*volatile releaser)(char *) = release_text;
+static void release_twice(unsigned index) {
+    char *block = malloc(BYTES);
+    *block = 1;
+    releaser(block + 1);
+    write(from_thread[1], &index, 1); /* Nothing before this can be undone. */
+    releaser(block + 1);
+}
+
 /* The thread lends an array, and waits for events meanwhile. */
 static void *lend(void *unused) {
     volatile char array[BYTES] = "";
@@ -81,7 +92,8 @@ static void disarm(unsigned index) { (void)index, cordon_arm(NULL, 0, false); }
 static void (*const commands[128])(unsigned) = {
     ['p'] = nothing,      ['s'] = on_stack,      ['g'] = in_global,       ['h'] = in_new_block, ['o'] = in_other_block,
     ['k'] = keep,         ['w'] = in_kept_block, ['r'] = from_kept_block, ['d'] = discard,      ['c'] = count,
-    ['t'] = start_lender, ['l'] = in_lent_array, ['e'] = end_lender,      ['a'] = arm,          ['z'] = disarm};
+    ['t'] = start_lender, ['l'] = in_lent_array, ['e'] = end_lender,      ['a'] = arm,          ['z'] = disarm,
+    ['x'] = release_twice};
 
 struct request {
     void (*command)(unsigned);

@@ -149,3 +149,26 @@ fn a_quiet_server_can_be_disarmed_and_armed_again() {
     guarded.ask("a");
     guarded.stops("s 24");
 }
+
+#[test]
+fn a_gate_does_not_hide_that_a_function_only_frees_its_block() {
+    assert_eq!(Guarded::armed("").stops("x"), How::RanOn);
+}
+
+#[test]
+fn the_rule_for_sites_stays_quiet_in_a_named_function_until_that_makes_a_named_block() {
+    let program = build("quiet-sites", Language::C, &["quiet.c", "-O2", "--cordon-quiet=sites"]);
+    let mut guarded = Guarded::dormant(&program, &name_of(&["h 24"]));
+    guarded.ask("a");
+    assert!(guarded.becomes_quiet());
+    guarded.ask("o 23");
+    assert_eq!(guarded.ask("p"), "quiet 0");
+    guarded.stops("h 30");
+}
+
+#[test]
+fn an_unknown_option_of_cordon_is_refused_by_name() {
+    let error =
+        cordon_compiler::command(Language::C, Path::new("."), &["--cordon-quite"]).unwrap_err();
+    assert!(error.to_string().contains("no option --cordon-quite"), "{error}");
+}
