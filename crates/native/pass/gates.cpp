@@ -48,7 +48,8 @@ CallBase *dispatchOf(Function &work) {
 Gates::Gates(Module &module, Unit &unit) : module(module), unit(unit) {
     const StringRef rule = getenv("CORDON_QUIET") ?: "";
     followsCallers = rule != "sites";
-    if (rule.empty() || isHarness()) return;
+    // Unoptimised code would keep values in its frames across each test, and a deep recursion could exhaust its stack.
+    if (rule.empty() || isHarness() || any_of(module, [](const Function &each) { return each.hasOptNone(); })) return;
     Constant *zero = ConstantInt::get(Type::getInt8Ty(module.getContext()), 0);
     placeholder = new GlobalVariable(module, zero->getType(), false, GlobalValue::PrivateLinkage, zero, "cordon.gates");
 }
@@ -161,7 +162,7 @@ void Gates::emit() {
         unit.table(ConstantDataArray::get(module.getContext(), links), true),
     });
     // This comes before the unit's own constructor, which may arm it.
-    appendToGlobalCtors(module, unit.announcer("cordon_gates_added", unit.table(fields, false)), 0);
+    appendToGlobalCtors(module, unit.announcer("cordon_gates_added", unit.table(fields, false)), 1);
 }
 
 } // namespace cordon

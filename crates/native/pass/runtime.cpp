@@ -60,7 +60,7 @@ void Runtime::refuseEarlier() const {
     IRBuilder<> builder(module.getContext());
     Function *test = createSanitizerCtor(module, "cordon.refuse_earlier");
     builder.SetInsertPoint(ifPresent(test->getEntryBlock().getTerminator()));
-    Value *isEarlier = builder.CreateIsNull(module.getFunction("cordon_unit_added"));
+    Value *isEarlier = builder.CreateIsNull(module.getFunction("cordon_gates_added") ?: module.getFunction("cordon_unit_added"));
     builder.SetInsertPoint(rarely(isEarlier, &*builder.GetInsertPoint()));
     StringRef text = "cordon: this program was linked by an earlier `cordon cc` than its library. Rebuild all of it.\n";
     auto *type = FunctionType::get(builder.getInt64Ty(), {builder.getInt64Ty()}, /*isVarArg=*/true);

@@ -87,7 +87,7 @@ bool cordon_gates_cover_names(void) {
     return !ungated;
 }
 
-/* A unit's constructor calls this, before `cordon_unit_added`. */
+/* A unit's constructor calls this, just before `cordon_unit_added`. */
 void cordon_gates_added(struct cordon_gates *list) {
     cordon_is_arming = true;
     lock(&cordon_units_lock);
