@@ -1,7 +1,8 @@
 """Compares two builds of a server under the very first attack, which a quiet server meets with no undo log.
 
-One is the usual build, and the other has the options of `--rival`. Each bug has a fleet of its own, and the signatures of one
-attack on a detector. Each variant then meets a fresh server of each build, which other clients have used and go on using.
+One is the usual build, and the other has the options of `--rival`. Each bug has a fleet of its own, and the
+signatures of one attack on a detector. Each variant then meets a fresh server of each build, which other clients
+have used and go on using.
 """
 import asyncio
 import json
@@ -21,7 +22,7 @@ import hosts
 from protected import Protected
 from servers import Guarded
 
-WARMING_REQUESTS = 300
+WARMING_REQUESTS = 150
 BYSTANDERS = 4
 BYSTANDERS_GAP_S = 0.002
 LINGER_S = 0.06
@@ -33,8 +34,9 @@ COUNT_S = 2
 def build_rival(example: Protected) -> Path:
     patches = [author / "bugs.patch" for author in example.authors]
     patches += [] if example.options.no_hook else list(example.folder.glob("hook.patch"))
-    variables = {name: f"{example.cordon} {language} {example.options.rival}" for name, language in [("CC", "cc"), ("CXX", "c++")]}
-    variables["CORDON_SERVICE"] = str(example.service / "service.toml")
+    variables = {"CC": f"{example.cordon} cc {example.options.rival}",
+                 "CXX": f"{example.cordon} c++ {example.options.rival}",
+                 "CORDON_SERVICE": str(example.service / "service.toml")}
     example.build(example.work / "rival-build", variables, patches, [example.cordon])
     return Path(shutil.copy(example.work / "rival-build" / example.program.name, example.work / "rival"))
 
@@ -59,28 +61,40 @@ def level_offset(program: Path) -> int:
 def is_quiet(server: Guarded, offset: int) -> bool:
     process = Path(f"/proc/{server.process.pid}")
     program = str((process / "exe").resolve())
-    start = next(int(line.partition("-")[0], 16) for line in (process / "maps").read_text().splitlines() if line.endswith(program))
+    first_mapping = next(line for line in (process / "maps").read_text().splitlines() if line.endswith(program))
     with open(process / "mem", "rb", buffering=0) as memory:
-        memory.seek(start + offset)
+        memory.seek(int(first_mapping.partition("-")[0], 16) + offset)
         return memory.read(1) == b"\0"
 
 
 async def meet(example: Protected, server: Guarded, offset: int, variant: list[bytes]) -> Counter[str]:
-    bystand = partial(clients.bystand, server.bystanders_endpoint, partial(example.recipe.bystander, example))
-    tally = await bystand([0] * WARMING_REQUESTS)
-    tally["quiet"] = is_quiet(server, offset)
-    attack = asyncio.create_task(clients.converse(server.endpoint, variant, LINGER_S))
+    """Every client connects first, since a new connection may itself make the server alert."""
+    links, warmed, is_over = [await server.endpoint.connect()], asyncio.Event(), False
 
-    def during_attack() -> Iterator[float]:
-        while not attack.done():
+    class Connected(clients.Endpoint):
+        async def connect(self) -> clients.Link:
+            return links.pop() if links else await super().connect()
+
+    def times() -> Iterator[float]:
+        yield from [0] * WARMING_REQUESTS
+        warmed.set()
+        while not is_over:
             yield time.monotonic() + BYSTANDERS_GAP_S
 
-    # An attack may empty the server, and so spoil the others' counters.
+    # An attack may empty the server, and so spoil the counters of a bystander that has state.
     script = partial(getattr(example.recipe, "stateless_bystander", example.recipe.bystander), example)
-    others = (clients.bystand(server.bystanders_endpoint, script, during_attack()) for _ in range(BYSTANDERS))
-    tally = sum(await asyncio.gather(*others), tally)
+    others = asyncio.gather(*(clients.bystand(server.bystanders_endpoint, script, times()) for _ in range(BYSTANDERS)))
+    await warmed.wait()
+    tally = Counter(quiet=int(is_quiet(server, offset)))
+    await clients.converse(Connected(*server.endpoint), variant, LINGER_S)
+    is_over = True
+    tally = sum(await others, tally)
     tally["ended"] = not await clients.is_answered(server.endpoint, example.recipe.PROBE, clients.REPLY_TIMEOUT_S)
     return tally
+
+
+def stops_since(api: str, before: Counter[str]) -> set[str]:
+    return set(driver.outcomes(api) - before) & {"blocked", "ran_on"}
 
 
 def measure(example: Protected, api: str, program: Path, variants: list[list[bytes]]) -> Counter[str]:
@@ -90,24 +104,20 @@ def measure(example: Protected, api: str, program: Path, variants: list[list[byt
         server.command[server.command.index(example.program)] = program
         with server:
             tally += asyncio.run(meet(example, server, offset, variant))
-
-            def stops(before: Counter[str] = before) -> Counter[str]:
-                return Counter({key: count for key, count in (driver.outcomes(api) - before).items() if key in ("blocked", "ran_on")})
-
-            tally["stopped"] += bool(driver.within(COUNT_S, stops))
-            tally["ran_on"] += "ran_on" in stops()
+            stops = driver.within(COUNT_S, partial(stops_since, api, before)) or set()
+        tally.update(stopped=bool(stops), ran_on="ran_on" in stops)
     return tally
 
 
 def compare(example: Protected, rival: Path, bug: str) -> bool:
     prefixes = [b"", *example.recipe.EVASIONS]
     count = max(example.options.variants // len(example.bugs) // len(prefixes), 1)
-    variants = [variant for prefix in prefixes for variant in containment.variants(example, bug, f"first {prefix}", count, prefix)]
+    variants = [it for start in prefixes for it in containment.variants(example, bug, f"first {start!r}", count, start)]
     with hosts.fleet(example.cordon, example.work / "fleet", example.service) as apis:
         earn_signature(example, apis[0], bug)
         usual, other = (measure(example, apis[-1], program, variants) for program in (example.program, rival))
     for build, tally in ("usual", usual), ("rival", other):
-        counts = {key: tally[key] for key in ("quiet", "stopped", "ran_on", "ended", "right", "wrong", "lost")}
+        counts = {key: int(tally[key]) for key in ("quiet", "stopped", "ran_on", "ended", "right", "wrong", "lost")}
         print(json.dumps({"bug": bug, "build": build, "variants": len(variants), **counts}), flush=True)
     # A process that has ended takes the other clients' requests with it.
     harms = ["ended", "wrong"] + ([] if usual["ended"] else ["lost"])

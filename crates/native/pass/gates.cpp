@@ -102,7 +102,7 @@ void Gates::callIf(uint8_t bit, StringRef name, Instruction *before) {
     IRBuilder<> builder(before);
     Value *bits = bookkeeping(builder.CreateLoad(builder.getInt8Ty(), gate()));
     builder.SetInsertPoint(rarely(builder.CreateIsNotNull(builder.CreateAnd(bits, bit)), before));
-    Runtime(module).callSparingly(builder, name, {});
+    Runtime(module).callSparingly(builder, name, {gate()});
 }
 
 void Gates::watch(Function &copy, const Waits &waits) {

@@ -89,7 +89,7 @@ public:
         for (Function *function : functions) gates.announceWork(*function);
         globals = padGlobals(module, names.sites, unit);
         requireWrappedLibraries(module);
-        waits.emplace(module);
+        waits = std::make_unique<Waits>(module);
         for (Function *function : functions) {
             markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
             // This would hide a jump from `markJumps`, which leaves an ordinary call for targets in the C library.
@@ -218,7 +218,7 @@ private:
     Names &names;
     Unit unit;
     Gates gates;
-    std::optional<Waits> waits;
+    std::unique_ptr<Waits> waits;
     IndirectCalls indirectCalls;
     Variables globals;
     Rooms rooms;

@@ -311,8 +311,6 @@ uint32_t cordon_next_named(const struct cordon_unit *unit, uint32_t at);
 
 /* Follows each change of the mode, the names or the units, under `cordon_units_lock`. An armed server is then alert. */
 void cordon_levels_reset(void);
-/* The thread has finished its work, or is ending. */
-void cordon_levels_leave(void);
 void cordon_levels_forked(void);
 
 extern struct cordon_gates *cordon_gates;

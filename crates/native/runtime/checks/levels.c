@@ -2,8 +2,9 @@
  * everywhere, as any other armed server does. A *quiet* one runs plain code, except in the functions that nearness.c finds.
  *
  * A thread that enters such a function, or returns to it from a wait, makes the whole process alert, and is *near* until it
- * next waits for events. The process becomes quiet at such a wait if no thread is near, and no named object exists. So every
- * named site runs checked, and so does every use of a named object. `journal/decisions/quiet-level.md` says what is lost. */
+ * next waits for events or for a job. The process becomes quiet at a wait for events if no thread is near, and no named object
+ * exists. So every named site runs checked, and so does every use of a named object.
+ * `journal/decisions/quiet-level.md` says what is lost. */
 #include <errno.h>
 #include <stdatomic.h>
 #include <string.h>
@@ -42,13 +43,13 @@ static void set_alert(bool is_alert) {
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = is_alert;
 }
 
-/* Arming must be quick, so every function counts as near until the next wait. */
+/* Units are often added by the hundred, so every function only counts as near until the first of them asks. */
 void cordon_levels_reset(void) {
     if (!cordon_gates) return;
     const bool may_calm = cordon_mode && !(cordon_mode & WATCHES_EVERYTHING);
     set_gates(0, (cordon_mode ? CORDON_GATE_ALERT : 0) | (may_calm ? CORDON_GATE_NEAR : 0));
     if (level == QUIET && cordon_mode) set_alert(true), cordon_undo_arming(true);
-    has_new_names = true;
+    has_new_names = may_calm;
     waits_left = 0;
     if (!cordon_mode) has_freed_named_block = false;
     level = may_calm ? ALERT : FIXED;
@@ -63,6 +64,17 @@ static __attribute__((noinline)) void with_lock(void change(void)) {
     unlock(&cordon_units_lock);
     release_signals(signals);
     errno = saved_errno;
+}
+
+static void plan(void) {
+    if (level != ALERT || !atomic_exchange(&has_new_names, false)) return;
+    if (!cordon_gates_cover_names()) {
+        set_gates(0, CORDON_GATE_ALERT);
+        level = FIXED;
+        return;
+    }
+    cordon_find_near();
+    cordon_search_blocks_again(true);
 }
 
 static void rise(void) {
@@ -81,14 +93,18 @@ static __attribute__((noinline)) COLD_ENTRY void come_near(void) {
     if (level >= CALMING) with_lock(rise);
 }
 
+static __attribute__((noinline)) COLD_ENTRY void plan_now(void) { with_lock(plan); }
+
 /* Checked code calls this if its function's gate has CORDON_GATE_NEAR. */
-COLD_ENTRY void cordon_check_near(void) {
-    if (UNLIKELY(!is_near)) come_near();
+COLD_ENTRY void cordon_check_near(const volatile uint8_t *gate) {
+    if (UNLIKELY(has_new_names)) plan_now();
+    if (UNLIKELY(!is_near) && *gate & CORDON_GATE_NEAR) come_near();
 }
 
 /* The same for CORDON_GATE_CHECKED. The allocation that follows can then take a checkpoint. */
-COLD_ENTRY void cordon_check_origin(void) {
-    if (UNLIKELY(*origin_roles(cordon_origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED))) cordon_check_near();
+COLD_ENTRY void cordon_check_origin(const volatile uint8_t *gate) {
+    (void)gate;
+    if (UNLIKELY(*origin_roles(cordon_origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED)) && !is_near) come_near();
 }
 
 /* Compiled code calls this before a hook whose work will call `callee`. pass/copies.cpp writes these bytes. */
@@ -110,24 +126,13 @@ void cordon_levels_forked(void) { near_threads = is_near; }
 void cordon_levels_note(enum cordon_level_event event) {
     if (!cordon_gates) return;
     *(event == CORDON_FAULT_STOPPED ? &has_stopped : event == CORDON_BLOCK_RENAMED ? &has_renamed_block : &has_freed_named_block) = true;
-    cordon_check_near();
+    if (!is_near) come_near();
 }
 
 static time_t seconds_now(void) {
     struct timespec now = {0};
     syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
     return now.tv_sec;
-}
-
-static void plan(void) {
-    if (level != ALERT || !atomic_exchange(&has_new_names, false)) return;
-    if (!cordon_gates_cover_names()) {
-        set_gates(0, CORDON_GATE_ALERT);
-        level = FIXED;
-        return;
-    }
-    cordon_find_near();
-    cordon_search_blocks_again(true);
 }
 
 static bool may_be_quiet(void) {

@@ -55,6 +55,7 @@ WRAPPER int pthread_rwlock_unlock(pthread_rwlock_t *lock) {
 static void before_waiting(const pthread_mutex_t *mutex) {
     count_release(mutex, MUTEX);
     cordon_note_wait(mutex);
+    cordon_levels_leave();
 }
 
 WRAPPER int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) {

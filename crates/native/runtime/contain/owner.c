@@ -153,11 +153,13 @@ void cordon_note_wait(const void *queue) {
 
 WRAPPER int sem_wait(sem_t *semaphore) {
     cordon_note_wait(semaphore);
+    cordon_levels_leave();
     return NEXT(sem_wait)(semaphore);
 }
 
 WRAPPER int sem_timedwait(sem_t *semaphore, const struct timespec *until) {
     cordon_note_wait(semaphore);
+    cordon_levels_leave();
     return NEXT(sem_timedwait)(semaphore, until);
 }
 

@@ -33,6 +33,8 @@ bool cordon_is_armed(void);
 
 /* Comes before each wait for events. A server that was compiled with `--cordon-quiet` may then stop checking and logging. */
 void cordon_levels_wait(void);
+/* The thread is about to wait for its next job, or to end, and so no longer keeps such a server alert. */
+void cordon_levels_leave(void);
 /* Each of these makes such a server alert. A block is renamed if it takes a named origin where it lies. */
 enum cordon_level_event { CORDON_FAULT_STOPPED, CORDON_BLOCK_RENAMED, CORDON_NAMED_BLOCK_FREED };
 void cordon_levels_note(enum cordon_level_event event);

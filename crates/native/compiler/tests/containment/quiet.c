@@ -73,6 +73,7 @@ static void *lend(void *unused) {
     lent = array;
     write(from_thread[1], "", 1);
     poll(&(struct pollfd){to_thread[0], POLLIN, 0}, 1, -1);
+    lent = NULL;
     return unused;
 }
 static void start_lender(unsigned index) {
@@ -86,6 +87,27 @@ static void end_lender(unsigned index) {
     read(to_thread[0], &index, 1);
 }
 
+/* The first never nears a bug, and waits in a read. The second has, and waits for its next job. */
+static void *read_for_ever(void *unused) {
+    write(from_thread[1], "", 1);
+    read(to_thread[0], &(char){0}, 1);
+    return unused;
+}
+static void *work_once(void *unused) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static pthread_cond_t never = PTHREAD_COND_INITIALIZER;
+    in_new_block(0);
+    pthread_mutex_lock(&mutex);
+    write(from_thread[1], "", 1);
+    while (!pthread_cond_wait(&never, &mutex)) {}
+    return unused;
+}
+static void arm_and_start_workers(unsigned index) {
+    cordon_arm(&name, 1, false);
+    pthread_create(&thread, NULL, read_for_ever, NULL), read(from_thread[0], &index, 1);
+    pthread_create(&thread, NULL, work_once, NULL), read(from_thread[0], &index, 1);
+}
+
 static void arm(unsigned index) { (void)index, cordon_arm(&name, name.kind != 0, !name.kind); }
 static void disarm(unsigned index) { (void)index, cordon_arm(NULL, 0, false); }
 
@@ -93,7 +115,7 @@ static void (*const commands[128])(unsigned) = {
     ['p'] = nothing,      ['s'] = on_stack,      ['g'] = in_global,       ['h'] = in_new_block, ['o'] = in_other_block,
     ['k'] = keep,         ['w'] = in_kept_block, ['r'] = from_kept_block, ['d'] = discard,      ['c'] = count,
     ['t'] = start_lender, ['l'] = in_lent_array, ['e'] = end_lender,      ['a'] = arm,          ['z'] = disarm,
-    ['x'] = release_twice};
+    ['x'] = release_twice, ['i'] = arm_and_start_workers};
 
 struct request {
     void (*command)(unsigned);

@@ -172,3 +172,11 @@ fn an_unknown_option_of_cordon_is_refused_by_name() {
         cordon_compiler::command(Language::C, Path::new("."), &["--cordon-quite"]).unwrap_err();
     assert!(error.to_string().contains("no option --cordon-quite"), "{error}");
 }
+
+#[test]
+fn an_idle_thread_does_not_keep_a_server_alert() {
+    let mut guarded = Guarded::dormant(&QUIET, &name_of(&["h 24"]));
+    guarded.ask("i");
+    // The last thread may still be on its way to its wait.
+    assert!((0..1000).any(|_| guarded.becomes_quiet()));
+}
