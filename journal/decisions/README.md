@@ -114,6 +114,8 @@ Each entry opens with the decision, and then gives the problem, the options with
 
 ## Real programs
 
+- [A quiet level](quiet-level.md): an armed server can run plain code until it nears a signed bug. It is an option, since the first attack finds no undo log.
+- [What a dormant server pays](dormant-cost.md): pools' stand-ins and resume points are most of it, and neither can go without a loss of protection.
 - [Short reads](short-reads.md): a read of up to 8 bytes outside an object finds zeros, and no member signs it.
 - [Real builds](real-builds.md): large programs, system calls, and calls through cast function pointers.
 - [Memory pools](pools.md): a block from a declared pool allocator is an object of its own.

@@ -266,7 +266,7 @@ void guardPoolHooks(Function &function) {
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
         auto *call = dyn_cast<CallInst>(instruction);
         if (!call || call->getCalledOperand()->getName() != PoolHook) continue;
-        // `--cordon-bare-pools` is described in compiler/src/switches.rs.
+        // `-fcordon-bare-pools` is described in compiler/src/switches.rs.
         if (getenv("CORDON_BARE_POOLS")) {
             call->replaceAllUsesWith(call->getArgOperand(0));
             call->eraseFromParent();

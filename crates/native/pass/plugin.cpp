@@ -171,7 +171,7 @@ private:
         Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
         const bool livesLong = waits->livesLong(original);
-        // `--cordon-few-resumes` is described in compiler/src/switches.rs.
+        // `-fcordon-few-resumes` is described in compiler/src/switches.rs.
         const bool mayResume = livesLong || !getenv("CORDON_FEW_RESUMES");
         const SmallVector<CallBase *> points = mayResume ? findResumePoints(original, *waits) : SmallVector<CallBase *>();
         if (!points.empty()) shareTypeNumbers(original);

@@ -1,18 +1,30 @@
-//! The options of `cordon cc` itself. Each trades some protection for speed, and so is off by default.
+//! The options of `cordon cc` itself. Each has a cost in protection or in safety, and so is off by default.
 
 use std::ffi::OsString;
 
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 4] = [
-    // QUIET-COMMENT
-    ("--cordon-quiet", ("CORDON_QUIET", "callers")),
-    ("--cordon-quiet=sites", ("CORDON_QUIET", "sites")),
-    // POOLS-COMMENT
-    ("--cordon-bare-pools", ("CORDON_BARE_POOLS", "")),
-    // RESUMES-COMMENT
-    ("--cordon-few-resumes", ("CORDON_FEW_RESUMES", "")),
+const SWITCHES: [(&str, (&str, &str)); 6] = [
+    // `pass/endings.h` says why these two are off.
+    ("-fcordon-aborts", ("CORDON_ABORTS", "")),
+    ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
+    // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then has nearly
+    // its dormant speed, and not half. This is off because the first attack finds no undo log: it often runs on
+    // harmlessly and is answered, and nothing proves that it ends no process. Turn it on where losing half of a tier's
+    // capacity is the greater risk. See `journal/decisions/quiet-level.md`.
+    ("-fcordon-quiet", ("CORDON_QUIET", "callers")),
+    // The same, but the callers of a named function do not count as near, so more signatures leave a server quiet. In
+    // trials the first attack ended processes that otherwise live, so turn it on only for workers that are replaced.
+    ("-fcordon-quiet=sites", ("CORDON_QUIET", "sites")),
+    // Plain code gives a pool's blocks no stand-ins, which are two thirds of what a dormant nginx pays. This is off because
+    // a block that is older than its signature then has no bounds, and no pool block of plain code has margins for a short
+    // read. Turn it on if pools last for one request. See `journal/decisions/dormant-cost.md`.
+    ("-fcordon-bare-pools", ("CORDON_BARE_POOLS", "")),
+    // Only a function that is seen to wait for input can go on checked after arming, which makes a program a third smaller.
+    // This is off because a caller in another file then stays unchecked until it returns. Turn it on for an event loop
+    // whose handlers never block. See the same entry.
+    ("-fcordon-few-resumes", ("CORDON_FEW_RESUMES", "")),
 ];
 
 /// Takes these options out of a command line, and returns the value or the absence of each variable. A later entry
@@ -21,7 +33,7 @@ pub(crate) fn take(
     arguments: &mut Vec<OsString>,
 ) -> Result<Vec<(&'static str, Option<&'static str>)>, Error> {
     let mut variables = Vec::from_iter(SWITCHES.map(|(_, (name, _))| (name, None)));
-    for option in arguments.extract_if(.., |it| it.as_encoded_bytes().starts_with(b"--cordon-")) {
+    for option in arguments.extract_if(.., |it| it.as_encoded_bytes().starts_with(b"-fcordon-")) {
         let known = SWITCHES.iter().find(|(name, _)| option == *name);
         let &(_, (name, value)) = known.ok_or_else(|| Error::Switch {
             given: option.display().to_string(),

@@ -1,4 +1,4 @@
-/* Moves an armed server that was compiled with `--cordon-quiet` between its two levels. An *alert* server checks and logs
+/* Moves an armed server that was compiled with `-fcordon-quiet` between its two levels. An *alert* server checks and logs
  * everywhere, as any other armed server does. A *quiet* one runs plain code, except in the functions that nearness.c finds.
  *
  * A thread that enters such a function, or returns to it from a wait, makes the whole process alert, and is *near* until it

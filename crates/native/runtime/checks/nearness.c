@@ -1,5 +1,5 @@
 /* Works out which functions are near a signed bug. Those are the ones with a named site, variable or origin, and all
- * that reach them by direct calls. `--cordon-quiet=sites` counts fewer. Everything here needs `cordon_units_lock`. */
+ * that reach them by direct calls. `-fcordon-quiet=sites` counts fewer. Everything here needs `cordon_units_lock`. */
 #include <string.h>
 
 #include "checks.h"

@@ -1,4 +1,4 @@
-/* What the pass emits for a translation unit that is compiled with `--cordon-quiet`, and checks/levels.c reads. */
+/* What the pass emits for a translation unit that is compiled with `-fcordon-quiet`, and checks/levels.c reads. */
 #ifndef CORDON_GATES_H
 #define CORDON_GATES_H
 
@@ -31,7 +31,7 @@ struct cordon_gates {
     struct cordon_gates *next;
     const struct cordon_unit *unit;
     uint32_t count;
-    /* With `--cordon-quiet=sites` this is 0. Only a function with a named variable is then near, and no link is a call. */
+    /* With `-fcordon-quiet=sites` this is 0. Only a function with a named variable is then near, and no link is a call. */
     uint32_t follows_callers;
     uint8_t *gates;
     const struct cordon_function *functions;

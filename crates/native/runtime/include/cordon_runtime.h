@@ -31,7 +31,7 @@
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything);
 bool cordon_is_armed(void);
 
-/* Comes before each wait for events. A server that was compiled with `--cordon-quiet` may then stop checking and logging. */
+/* Comes before each wait for events. A server that was compiled with `-fcordon-quiet` may then stop checking and logging. */
 void cordon_levels_wait(void);
 /* The thread is about to wait for its next job, or to end, and so no longer keeps such a server alert. */
 void cordon_levels_leave(void);

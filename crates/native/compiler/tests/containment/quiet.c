@@ -1,6 +1,6 @@
 /* quiet [KIND SITE OBJECT]
  *
- * An event loop whose commands are called through a table, for the tests of `--cordon-quiet`. It is armed for one name, or with
+ * An event loop whose commands are called through a table, for the tests of `-fcordon-quiet`. It is armed for one name, or with
  * none for everything. A request is a letter and an index, and an index of 24 trips a planted bug. Each reply says which level
  * the server had when the request came, and how many commands have been counted. */
 #include <netinet/in.h>

@@ -1,4 +1,4 @@
-//! A server that is compiled with `--cordon-quiet` runs plain code while it is far from its signed bug, and still stops the
+//! A server that is compiled with `-fcordon-quiet` runs plain code while it is far from its signed bug, and still stops the
 //! very first attack.
 
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use crate::rig::{Client, How, Server, build, compile};
 const TURNS: usize = 100;
 
 static QUIET: LazyLock<PathBuf> =
-    LazyLock::new(|| build("quiet", Language::C, &["quiet.c", "-O2", "--cordon-quiet"]));
+    LazyLock::new(|| build("quiet", Language::C, &["quiet.c", "-O2", "-fcordon-quiet"]));
 
 /// The name that a detector gives to the fault of the last of these requests.
 fn name_of(requests: &[&str]) -> String {
@@ -131,7 +131,7 @@ fn a_named_global_or_a_file_without_gates_keeps_a_server_alert() {
     assert!(!Guarded::armed(&name_of(&["g 24"])).becomes_quiet());
 
     let object = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-quiet.o");
-    compile(Language::C, &["quiet.c", "-O2", "--cordon-quiet", "-c", "-o", object]);
+    compile(Language::C, &["quiet.c", "-O2", "-fcordon-quiet", "-c", "-o", object]);
     let mut mixed =
         Guarded::dormant(&build("mixed-quiet", Language::C, &[object]), &name_of(&["h 24"]));
     mixed.ask("a");
@@ -157,7 +157,7 @@ fn a_gate_does_not_hide_that_a_function_only_frees_its_block() {
 
 #[test]
 fn the_rule_for_sites_stays_quiet_in_a_named_function_until_that_makes_a_named_block() {
-    let program = build("quiet-sites", Language::C, &["quiet.c", "-O2", "--cordon-quiet=sites"]);
+    let program = build("quiet-sites", Language::C, &["quiet.c", "-O2", "-fcordon-quiet=sites"]);
     let mut guarded = Guarded::dormant(&program, &name_of(&["h 24"]));
     guarded.ask("a");
     assert!(guarded.becomes_quiet());
@@ -169,8 +169,8 @@ fn the_rule_for_sites_stays_quiet_in_a_named_function_until_that_makes_a_named_b
 #[test]
 fn an_unknown_option_of_cordon_is_refused_by_name() {
     let error =
-        cordon_compiler::command(Language::C, Path::new("."), &["--cordon-quite"]).unwrap_err();
-    assert!(error.to_string().contains("no option --cordon-quite"), "{error}");
+        cordon_compiler::command(Language::C, Path::new("."), &["-fcordon-quite"]).unwrap_err();
+    assert!(error.to_string().contains("no option -fcordon-quite"), "{error}");
 }
 
 #[test]

@@ -1,0 +1,40 @@
+# What a dormant server pays
+
+By default a dormant server keeps its pools' stand-ins and all its resume points, and so misses the targets of 0.97 for nginx, 0.98 for Redis and five times the plain size. Each can be dropped by an option of `cordon cc`. Both are off, because each leaves something unchecked that is checked today.
+
+## How we counted
+
+The machine was busy, and counts no instructions. So a tracer stepped through ten requests of the benchmark's mix, one instruction at a time, and noted each address. A repeated string instruction counts once for each round, and the counts for nginx vary by about 700 with its clock. The kernel's work is left out, and is more than half of a request's time.
+
+| Build | nginx: instructions a request | Lines of code touched | Size | Redis: instructions | Lines | Size |
+|---|---|---|---|---|---|---|
+| Plain | 30,600 to 31,300 | 1,065 | 0.90 MB | 9,200 | 967 | 2.33 MB |
+| 0.3.0 | 42,000 to 42,700 | 1,445 | 12.8 times | 11,400 | 1,228 | 8.9 times |
+| Now | 41,700 | 1,479 | 12.9 times | 11,400 | 1,242 | 9.0 times |
+| `--cordon-bare-pools` | 35,300 to 36,000 | 1,385 | | Has no pools | | |
+| That and `--cordon-few-resumes` | 32,600 | 1,264 | 8.3 times | 10,800 | 1,158 | 6.0 times |
+
+Sizes are of stripped programs. "Now" includes the margins for short reads, and the floors of the runtime.
+
+Of nginx's 11,400 extra instructions, 7,500 are stand-ins and their annexes, about 2,700 are entry tests, resume points and origins, and the rest is the allocator and the stand-ins for reads and waits. In Redis the allocator costs as much as the C library's, and half of the rest is the stand-ins for reads and waits, and the hook.
+
+## What each change gave
+
+| Change | Gain | Kept |
+|---|---|---|
+| A listed allocator that only returns another's block makes no second call of the runtime. A block of another parent finds its annex without the slow path | Together 1,150 instructions a request in nginx, after the margins' own stores | Yes |
+| `malloc_usable_size` saves no registers for loans | 140 in Redis | Yes |
+| Resumed copies with no loop leave the test of the shadow to the runtime | 7 to 11% of the resumed copies, which is 2 to 3% of the program | No. It is in the history as "try smaller checks in resumed copies" |
+
+## Why resume points stay
+
+We expected to keep them only in functions that wait for input. But a file does not show that `read_line` in another file waits, and its caller then handles the first attack after arming unchecked. The case `event_loop` in `bugs.c` shows that with the option. We considered these, and built none:
+
+- **Deciding at the link.** With opaque pointers, a call through a pointer matches so many functions that nearly all may wait.
+- **One copy with several entries,** in place of a checked and a resumed one. It would save a quarter of the program. But values that come through the second entry have no base pointer, which changes whom a check blames.
+
+Even with no resumed copy at all, the checked copy is 5.6 times Redis's plain code, and the tables of sites are 3.5 MB. So five times needs smaller checks, and not fewer copies.
+
+## What to try next
+
+Let the pool itself leave the padding, by adding 16 to the size that a listed allocator is given, and keep the piece's record there. That needs no annex and no copy, and older blocks keep their bounds. It changes when a pool fills, and arming would have to trust records that lie among a client's bytes.
