@@ -47,9 +47,9 @@ static void set_alert(bool is_alert) {
 void cordon_levels_reset(void) {
     if (!cordon_gates) return;
     const bool may_calm = cordon_mode && !(cordon_mode & WATCHES_EVERYTHING);
+    has_new_names = may_calm;
     set_gates(0, (cordon_mode ? CORDON_GATE_ALERT : 0) | (may_calm ? CORDON_GATE_NEAR : 0));
     if (level == QUIET && cordon_mode) set_alert(true), cordon_undo_arming(true);
-    has_new_names = may_calm;
     waits_left = 0;
     if (!cordon_mode) has_freed_named_block = false;
     level = may_calm ? ALERT : FIXED;
@@ -66,15 +66,17 @@ static __attribute__((noinline)) void with_lock(void change(void)) {
     errno = saved_errno;
 }
 
+/* Other threads trust their gates once the flag is clear, so it is cleared last. */
 static void plan(void) {
-    if (level != ALERT || !atomic_exchange(&has_new_names, false)) return;
-    if (!cordon_gates_cover_names()) {
+    if (!has_new_names) return;
+    if (cordon_gates_cover_names()) {
+        cordon_find_near();
+        cordon_search_blocks_again(true);
+    } else {
         set_gates(0, CORDON_GATE_ALERT);
         level = FIXED;
-        return;
     }
-    cordon_find_near();
-    cordon_search_blocks_again(true);
+    has_new_names = false;
 }
 
 static void rise(void) {
