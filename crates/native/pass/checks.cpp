@@ -289,12 +289,24 @@ void Checker::noteExemptReads() {
     }
 }
 
+// Such an access has no check, but a crash there is its own.
+void Checker::labelExemptAccesses(ArrayRef<Instruction *> all) {
+    for (Instruction *access : all) {
+        const Value *address = getLoadStorePointerOperand(access);
+        if (!address || isa<AllocaInst>(address) || access->hasMetadata(LLVMContext::MD_nosanitize)) continue;
+        if (!sites.of(*access).front().isExempt) continue;
+        siteOf(*access, 0, CORDON_SITE_STATIC);
+        labelForCrashes(*access);
+    }
+}
+
 void Checker::run() {
     std::vector<Access> accesses;
     std::vector<Instruction *> others;
     const auto unchecked = to_vector(make_pointer_range(instructions(function)));
     plan(accesses, others);
     unit.addSite(Sites::keyOfCallee(function), 0, CORDON_SITE_STATIC | CORDON_SITE_FUNCTION);
+    labelExemptAccesses(unchecked);
     if (isHarness()) noteExemptReads();
     MapVector<size_t, MapVector<unsigned, SmallVector<const Access *>>> families;
     for (auto [number, access] : enumerate(accesses)) {

@@ -58,6 +58,7 @@ private:
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);
     void noteExemptReads();
+    void labelExemptAccesses(llvm::ArrayRef<llvm::Instruction *> all);
     void checkDivision(llvm::Instruction &division);
     void checkDepth();
     unsigned flagsOf(const Access &access) const;

@@ -280,7 +280,9 @@ fn a_crash_in_an_unchecked_library_is_not_blamed_on_another_access() {
         folder.run("clang-19 -O2 -fPIC -c crashing_library.c -o library.o");
         folder.run("clang-19 -shared library.o -o library.so");
         let program = folder.build(&format!("{level} library_crashes.c {library}"));
-        for case in program.cases() {
+        let exempt = program.name_of("in_an_exempt_function").site;
+        assert_eq!(&*program.sites().get(exempt).unwrap().function, "exempt");
+        for case in program.cases().into_iter().filter(|it| it != "in_an_exempt_function") {
             assert!(program.crashes(&case, Armed::Fully), "{case}, {level} {library}");
         }
     }
