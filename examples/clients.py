@@ -1,4 +1,4 @@
-"""The clients of a protected server, over TCP, TLS or UDP."""
+"""The clients of a protected server, over TCP, TLS, SMTP's STARTTLS or UDP."""
 import asyncio
 import itertools
 import re
@@ -71,7 +71,18 @@ class Endpoint(NamedTuple):
             sender, received = await loop.create_datagram_endpoint(Datagrams, None, address, family=socket.AF_INET)
             return Link(received.reader, sender.sendto, sender)
         reader, writer = await asyncio.open_connection(*address, ssl=TLS if self.transport == "tls" else None)
+        if self.transport == "starttls":
+            await start_tls(reader, writer)
         return Link(reader, writer.write, writer.transport)
+
+
+async def start_tls(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    for command, code in (b"", b"220 "), (b"EHLO client.example\r\n", b"250 "), (b"STARTTLS\r\n", b"220 "):
+        writer.write(command)
+        while not (line := await reader.readline()).startswith(code):
+            if not line:
+                raise ConnectionResetError
+    await writer.start_tls(TLS)
 
 
 async def read_within(link: Link, seconds: float) -> bytes:

@@ -1,4 +1,4 @@
-"""The sites' back end. It redirects /api/login to its query, and answers any other request with the target."""
+"""A back end. It redirects /api/login to its query and /api/leave to its body. Any other answer is the target."""
 import asyncio
 import re
 import sys
@@ -8,11 +8,12 @@ from contextlib import closing, suppress
 async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with closing(writer), suppress(OSError, EOFError):
         head = await reader.readuntil(b"\r\n\r\n")
-        length = re.search(rb"\r\nContent-Length: (\d+)", head)
-        await reader.readexactly(int(length[1]) if length else 0)
+        length = re.search(rb"(?i)\r\nContent-Length: (\d+)", head)
+        body = await reader.readexactly(int(length[1]) if length else 0)
         target = head.split()[1]
         path, _, query = target.partition(b"?")
-        status = b"302 Found\r\nLocation: /" + query if path == b"/api/login" else b"200 OK"
+        place = {b"/api/login": query, b"/api/leave": body}.get(path)
+        status = b"200 OK" if place is None else b"302 Found\r\nLocation: /" + place
         writer.write(b"HTTP/1.0 %s\r\nContent-Length: %d\r\n\r\n%s" % (status, len(target), target))
 
 

@@ -1,0 +1,59 @@
+"""Exim with GnuTLS, as Debian builds it. It forks for each client, offers STARTTLS, and queues what it receives."""
+from pathlib import Path
+
+import identity
+import prepare
+from clients import Exchanges
+
+PACKAGES = ["exim4"]
+PROTECTED_TOOLS = ["libdb-dev", "libgnutls28-dev", "libpcre2-dev", "pkg-config"]
+PROTECTED_BUILD = r"""
+mkdir -p Local
+sed 's/^EXIM_USER=.*/EXIM_USER=ref:www-data/; s/^SUPPORT_DANE=/#&/; s/^EXIM_MONITOR=/#&/' src/EDITME >Local/Makefile
+printf '%s\n' USE_GNUTLS=yes USE_GNUTLS_PC=gnutls "CC=$CC" 'CFLAGS=-O2 -w -fno-strict-aliasing' >>Local/Makefile
+make -j$JOBS build=here
+"""
+PROGRAM = "build-here/exim"
+ARGUMENTS = ["-C", "exim.conf", "-bdf"]
+SETTINGS = {"max_request_bytes": 65536}
+TRANSPORT = "starttls"
+PORT = 2525
+PROBE = b"NOOP\r\n"
+EVASIONS = [b"NOOP\r\n"]
+# A benign sample is sent at once and without TLS, so Exim must not insist on a turn for each command.
+CONFIGURATION = f"""\
+primary_hostname = mail.example
+spool_directory = ROOT/spool
+log_file_path = ROOT/spool/%s.log
+tls_certificate = ROOT/{identity.FILE}
+local_interfaces = 127.0.0.1.PORT
+keep_environment =
+queue_only = true
+smtp_accept_max = 0
+smtp_accept_max_nonmail = 1000000
+smtp_enforce_sync = false
+notifier_socket =
+acl_smtp_rcpt = accept
+"""
+
+
+def configure(example: prepare.Example, root: Path, port: int) -> None:
+    identity.make(root)
+    # Under root, Exim runs as another user.
+    (root / identity.FILE).chmod(0o644)
+    (root / "spool").mkdir()
+    (root / "spool").chmod(0o777)
+    (root / "spool/README").write_text("Exim's queue and logs\n")
+    (root / "exim.conf").write_text(CONFIGURATION.replace("ROOT", str(root)).replace("PORT", str(port)))
+
+
+def bystander(example: prepare.Example, name: str) -> Exchanges:
+    yield b"HELO client.example\r\n", b"\r\n", rb"250 .*"
+    for count in range(100):
+        yield b"MAIL FROM:<ada@client.example>\r\n", b"\r\n", rb"250 .*"
+        yield b"RCPT TO:<bob@mail.example>\r\n", b"\r\n", rb"250 .*"
+        if count % 20:
+            yield b"RSET\r\n", b"\r\n", rb"250 .*"
+        else:
+            yield b"DATA\r\n", b"\r\n", rb"354 .*"
+            yield f"Subject: {count}\r\n\r\n{name}\r\n.\r\n".encode(), b"\r\n", rb"250 OK id=.*"
