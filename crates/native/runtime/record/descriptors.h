@@ -46,6 +46,7 @@ struct descriptor {
     uint8_t role; /* An `enum role`. */
     bool tls;     /* Its handshake is over, so only its plain text is recorded. */
     bool duplicated;
+    bool has_position; /* It is a listener that the process inherited, and `listener` has been worked out. */
     bool is_pipe; /* Or an eventfd or a local socket, by which threads may hand each other work. */
     uint8_t type; /* A socket's, once it has been asked for. */
     bool has_edges; /* It has been registered with EPOLLET. */

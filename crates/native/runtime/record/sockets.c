@@ -57,11 +57,22 @@ WRAPPER int listen(int descriptor, int backlog) {
     return result;
 }
 
+/* Listeners that were inherited are taken to have been made in the order of their descriptors. */
+static const struct descriptor *with_position(int listener) {
+    enum { INHERITED_MAX = 256 };
+    struct descriptor *entry = cordon_descriptor_added(listener);
+    if (!entry || entry->role == ROLE_LISTENER || entry->has_position || listeners || listener >= INHERITED_MAX) return entry;
+    uint16_t position = 0;
+    for (int lower = 0; lower < listener; lower++) position += cordon_socket_option(lower, SO_ACCEPTCONN);
+    entry->listener = position, entry->has_position = true;
+    return entry;
+}
+
 static int accepted(int listener, int client) {
     cordon_has_served = has_accepted = true;
     struct descriptor *entry = cordon_descriptor_reset(client, ROLE_CLIENT);
     if (!entry) return client;
-    const struct descriptor *source = cordon_descriptor(listener);
+    const struct descriptor *source = with_position(listener);
     entry->listener = source ? source->listener : 0;
     entry->is_late = source && source->is_late;
     if (cordon_contain_enabled) cordon_record(CORDON_OPEN, client, NULL, 0);

@@ -114,6 +114,12 @@ void doubt_crashes(void);
 /* Starts the library, if it has not started yet. */
 void start(void);
 
+/* ---- inherited.c */
+
+/* Comes before each dial. A worker whose start-up needs its back ends becomes the snapshot at the first, so the rest of
+ * start-up runs in each replay, on the transcript's answers. */
+void await_first_back_end(void);
+
 /* ---- proc.c: reads /proc/self, which only start-up may do. */
 
 /* Writes a number as a string, and returns its end. */

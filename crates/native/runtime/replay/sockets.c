@@ -147,9 +147,12 @@ static long answer_accept(const struct call *call) {
     return received[0];
 }
 
-/* A transcript says which back ends answer, and a bare request cannot. The C library needs no cache of names. */
+/* The C library needs no cache of names. */
+static bool is_name_cache(const struct sockaddr_un *address) { return address->sun_family == AF_UNIX && !strcmp(address->sun_path, "/var/run/nscd/socket"); }
+
+/* A transcript says which back ends answer, and a bare request cannot. */
 static long refuse_connection(const struct sockaddr_un *address) {
-    if (!replaying || (address->sun_family == AF_UNIX && !strcmp(address->sun_path, "/var/run/nscd/socket"))) return -ECONNREFUSED;
+    if (!replaying || is_name_cache(address)) return -ECONNREFUSED;
     if (serves_requests) return -ENOSYS;
     if (world->dozing) note_missing("back end", IN_EXISTENCE);
     return -ECONNREFUSED;
@@ -159,6 +162,7 @@ static long answer_connect(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return no_socket(call);
     if (socket->peer_port && !socket->datagrams) return -EISCONN;
+    if (!socket->datagrams && !is_name_cache((void *)call->args[1])) await_first_back_end();
     if (socket->datagrams || !world->dials) doubt_if_own(socket, call->args[1], call->args[2]);
     if (!socket->datagrams) {
         uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);

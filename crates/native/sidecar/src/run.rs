@@ -42,6 +42,9 @@ pub struct Link {
     /// Whether this server runs fully armed, to find new bugs. By default the fleet chooses a few
     #[arg(long, value_name = "WHEN")]
     pub detect: Option<Choice>,
+    /// The enrolled program, if PROGRAM is only the master that starts it
+    #[arg(long, value_name = "FILE")]
+    pub worker: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -68,7 +71,8 @@ impl Run {
         let program = which::which(name)
             .with_context(|| format!("cannot find an executable named {}", name.display()))?;
         close_inherited_table();
-        match check_program(&program) {
+        let check_worker = |master| self.link.worker.as_deref().map_or(Ok(master), check_program);
+        match check_program(&program).and_then(check_worker) {
             Ok(checked) => self.start_sidecar(&program, checked)?,
             Err(why) if self.protected_only => return Err(why),
             Err(why) => {
@@ -108,9 +112,14 @@ impl Run {
         if let Some(choice) = self.link.detect.and_then(|choice| choice.to_possible_value()) {
             sidecar.args(["--detect", choice.get_name()]);
         }
+        let worker = self.link.worker.as_ref().map(std::path::absolute).transpose()?;
+        if let Some(worker) = &worker {
+            sidecar.arg("--worker").arg(worker);
+        }
+        let enrolled = worker.as_deref().unwrap_or(program);
         // If the loader cannot list them, it says why when the program starts.
         let hash = |loader: PathBuf| {
-            signals::with_exit_statuses(|| hash_libraries(&loader, program, ".".as_ref())).ok()
+            signals::with_exit_statuses(|| hash_libraries(&loader, enrolled, ".".as_ref())).ok()
         };
         if let Some(libraries) = loader.and_then(hash) {
             sidecar.args(["--libraries", &blake3::Hash::from(libraries).to_hex()]);

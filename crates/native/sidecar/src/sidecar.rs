@@ -511,7 +511,9 @@ impl Shared {
     /// Returns whether the server has become another program.
     fn follow_execution(&self, executable: &mut Executable, workers: &mut Workers) -> bool {
         let State { armed, identity, .. } = *self.state();
-        let new = executable.changed(armed.pid).filter(|&it| it != identity.program);
+        let new = executable
+            .changed(armed.pid, self.arguments.link.worker.as_deref())
+            .filter(|&it| it != identity.program);
         let is_unprotected = executable.is_unprotected || workers.has_unarmed(armed.pid);
         self.state().is_unprotected = is_unprotected;
         new.inspect(|&program| self.state().identity = Identity { program, libraries: None })

@@ -1,7 +1,7 @@
 //! Notices that a server has executed its next version.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use cordon_native::identity::hash_if_checked;
@@ -23,10 +23,11 @@ impl Executable {
         Self { file: (0, 0), looked_at: Instant::now(), is_unprotected: false }
     }
 
-    /// The hash of the program that the process runs, if that is another file than last time.
-    pub fn changed(&mut self, pid: u32) -> Option<[u8; 32]> {
+    /// The hash of the program that the process runs, if that is another file than last time. A master's is
+    /// that of the `worker` which it will start next.
+    pub fn changed(&mut self, pid: u32, worker: Option<&Path>) -> Option<[u8; 32]> {
         self.looked_at = (self.looked_at.elapsed() >= LOOK_EVERY).then(Instant::now)?;
-        let path = PathBuf::from(format!("/proc/{pid}/exe"));
+        let path = worker.map_or(format!("/proc/{pid}/exe").into(), PathBuf::from);
         let file = path.metadata().ok().map(|it| (it.dev(), it.ino()));
         self.file = file.filter(|&it| it != self.file)?;
         let hash = hash_if_checked(&path);

@@ -39,6 +39,8 @@ pub(crate) const LIBRARIES: &str = "/.cordon/lib";
 pub(crate) const REPLAY_LIBRARY: &str = "/.cordon/replay.so";
 /// A server believes that it starts as root if its bundle has this folder.
 pub(crate) const AS_ROOT: &str = "/.cordon/as-root";
+/// What a worker is handed, if the server is one.
+pub(crate) const WORKER: &str = "/.cordon/worker";
 
 /// The first byte of a TLS handshake.
 pub(crate) const TLS_HANDSHAKE: u8 = 0x16;
@@ -195,6 +197,10 @@ impl Bundle {
 
     pub(crate) fn tolerates(&self, fault: &Fault) -> bool {
         self.tolerated().iter().any(|tolerated| tolerated.excuses(fault))
+    }
+
+    pub(crate) fn is_worker(&self) -> bool {
+        self.manifest.launch.entries.iter().any(|it| it.path == WORKER)
     }
 
     pub fn harness(&self) -> Option<&Harness> {

@@ -19,7 +19,7 @@ mod record;
 mod sandbox;
 mod site_table;
 
-pub use build::{Built, Config, REQUEST_BYTES_MAX, benign_files, build};
+pub use build::{Built, Config, REQUEST_BYTES_MAX, benign_files, build, watch};
 pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
 pub use cordon_compiler::sources_digest;
 pub use error::Error;

@@ -1,4 +1,4 @@
-//! The `cordon service` subcommands: `new`, `build`, `replay` and `record`.
+//! The `cordon service` subcommands: `new`, `build`, `replay`, `record` and `watch`.
 
 use std::ffi::OsString;
 use std::fs;
@@ -36,6 +36,12 @@ pub enum CliCommand {
         #[arg(last = true, required = true)]
         tests: Vec<OsString>,
     },
+    /// Run a master until it ends or is interrupted, and print the settings for each worker that it starts
+    Watch {
+        /// The master and its arguments. Connect to it, if it starts a worker only then
+        #[arg(last = true, required = true)]
+        master: Vec<OsString>,
+    },
 }
 
 #[derive(Serialize)]
@@ -58,6 +64,13 @@ pub fn run(command: CliCommand) -> anyhow::Result<()> {
         }
         CliCommand::Replay { dir, files } => replay(&dir, &files),
         CliCommand::Record { dir, api, no_jumps, tests } => record(&dir, &api, !no_jumps, &tests),
+        CliCommand::Watch { master } => {
+            let mut command = std::process::Command::new(&master[0]);
+            command.args(&master[1..]).stdout(std::io::stderr());
+            let print = |settings| _ = writeln!(std::io::stdout(), "{settings}");
+            let watched = cordon_replay::watch(&mut command, print);
+            watched.with_context(|| format!("cannot run and trace {}", master[0].display()))
+        }
     }
 }
 

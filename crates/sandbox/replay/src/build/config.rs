@@ -7,13 +7,14 @@ use cordon_compiler::Allocator;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::worker::Worker;
 use crate::Error;
 
 const REQUEST_BYTES_DEFAULT: u32 = 1 << 20;
 /// The largest request that the sandbox runs, for any service.
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
-const SERVER_KEYS: [&str; 6] =
-    ["name", "command", "throwaway_keys", "files", "allocators", "max_request_bytes"];
+const SERVER_KEYS: [&str; 7] =
+    ["name", "command", "throwaway_keys", "files", "allocators", "max_request_bytes", "worker"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +33,7 @@ pub struct Config {
     pub allocators: Vec<Allocator>,
     #[serde(default = "default_request_bytes")]
     pub max_request_bytes: u32,
+    pub(super) worker: Option<Worker>,
 
     /// This key and those after it are only for a harness. [`crate::Harness`] describes some.
     #[serde(default)]
@@ -79,7 +81,7 @@ impl Config {
         let warn = |key| {
             format!("`{key}` was for the proxy, and has no effect. Remove it from service.toml")
         };
-        keys.into_iter().flatten().map(warn)
+        keys.into_iter().flatten().map(warn).chain(self.worker.as_ref().map(Worker::warning))
     }
 
     pub fn is_harness(&self) -> bool {
@@ -108,6 +110,9 @@ impl Config {
             return Err(format!(
                 "unknown field `{strays}` for a service with a `command`; remove what is only for a harness"
             ));
+        }
+        if self.is_harness() && self.worker.is_some() {
+            return Err("`worker` is only for a service with a `command`".into());
         }
         if let Some(source) = self.sources.iter().find(|source| !folder.join(source).is_file()) {
             return Err(format!("`sources` names {source}, which is not a file"));

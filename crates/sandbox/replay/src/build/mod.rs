@@ -8,6 +8,8 @@ mod keys;
 mod pack;
 mod tree;
 mod trial;
+mod watching;
+mod worker;
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +19,7 @@ pub use config::{Config, REQUEST_BYTES_MAX};
 pub(crate) use pack::is_made_up;
 pub use trial::benign_files;
 pub(crate) use trial::{describe, every_site};
+pub use watching::watch;
 
 #[derive(Clone, Debug)]
 pub struct Built {

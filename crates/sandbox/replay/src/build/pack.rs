@@ -9,10 +9,10 @@ use cordon_native::{Sites, SitesError};
 
 use super::config::Config;
 use super::tree::{Packed, Tree, absolute, is_same_file};
-use super::{elf, harness};
+use super::{elf, harness, keys};
 use crate::bundle::{
-    BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch, Manifest, REPLAY_LIBRARY,
-    SYSTEM_FOLDERS, Transport, compress,
+    AS_ROOT, BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch, Manifest,
+    REPLAY_LIBRARY, SYSTEM_FOLDERS, Transport, WORKER, compress,
 };
 use crate::comparing::CHECKED_LIBRARIES;
 use crate::{Error, SiteTable};
@@ -96,6 +96,14 @@ fn pack(
         && let Ok(hash) = hash_libraries(&loader, &source, folder)
     {
         entries.insert(format!("{CHECKED_LIBRARIES}{}", blake3::Hash::from(hash)), made_up(None));
+    }
+    if let Some(worker) = &config.worker {
+        let list = worker.list().map_err(|it| Error::service(&folder.join("service.toml"), it))?;
+        if keys::holds_private_key(&list) {
+            return Err(Error::service(folder, "the worker's `environment` has a private key"));
+        }
+        entries.insert(WORKER.into(), made_up(Some(list)));
+        entries.extend(worker.root.then(|| (AS_ROOT.into(), made_up(None))));
     }
     for (path, packed) in tree.entries {
         entries.insert(absolute(&place, &path)?, packed);

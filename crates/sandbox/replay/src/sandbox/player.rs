@@ -74,10 +74,21 @@ pub fn play(
     outlook.datagram_sockets = watch.peers.positions(&watch.peers.datagram_sockets);
     set_clock(watch, transcript.clock)?;
     watch.world.set(Word::Dozing, 1)?;
+    let mut is_starting = true;
     for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
         let position = progress.played;
         progress.played += events.len();
+        // A worker's start-up may be waiting for its first back end.
+        is_starting &= !matches!(events[0], Event::Open { .. } | Event::Datagram { .. });
+        let is_first_dial = is_starting && events.iter().any(|it| matches!(it, Event::Dial { .. }));
+        is_starting &= !is_first_dial;
+        if is_first_dial {
+            watch.settle()?;
+        }
         prepare_answers(watch, events)?;
+        if is_first_dial {
+            watch.wake_all()?;
+        }
         outlook.has_sent |= match events[0] {
             Event::Data { connection, .. } => watch.peers.is_connected(connection),
             Event::Datagram { .. } => true,

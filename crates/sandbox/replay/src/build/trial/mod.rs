@@ -22,6 +22,8 @@ use visit::Visit;
 const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitimate traffic could \
     become a signature. Add some";
 
+const ENROL_THE_WORKER: &str = ". Make that program the `command`, as `cordon service watch` shows";
+
 type Kind = (SiteKey, Class, bool, bool, Sides);
 
 #[derive(Default)]
@@ -68,8 +70,9 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
         && let Some(call) = call_before_any_input(&snapshot)?
     {
         let why = needs(call);
+        let advice = if runs_program(call) { ENROL_THE_WORKER } else { "" };
         let problem =
-            format!("no attack on it could be signed: before it reads a client, it {why}");
+            format!("no attack on it could be signed: before it reads a client, it {why}{advice}");
         return Err(Error::service(folder, problem));
     }
 
@@ -101,7 +104,8 @@ fn start_as_fitting_user(
         (0..2).all(|_| probed().is_some_and(|it| !it.has_listener || it.outlook.has_sent))
     };
     let as_user = start(bundle);
-    if bundle.harness().is_some() || serves(&as_user) {
+    let is_root = bundle.manifest.launch.entries.iter().any(|it| it.path == AS_ROOT);
+    if bundle.harness().is_some() || is_root || serves(&as_user) {
         return as_user;
     }
     bundle.manifest.launch.entries.push(Entry { path: AS_ROOT.into(), size: None, mode: 0o755 });
