@@ -869,7 +869,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | W10 | [One revocation leaves a bug blocked if two variants were detected at once](two-names-at-once.md) |
 | verdict-383, verdict-404, verdict-371 | [Some results of sockets and files still differ in the sandbox](sockets-and-files-that-differ.md) |
 | verdict-421 | [A file that a replay makes is on another device than its neighbours](files-on-two-devices.md) |
-| sandbox-500 | [A server whose worker is another program was called protected](worker-is-another-program.md) |
+| sandbox-500, sandbox-504 | [A server whose worker is another program was called protected](worker-is-another-program.md) |
 | sandbox-502 | [An attack behind most kinds of TLS got no signature](tls-not-followed.md) |
 | sandbox-503 | [An attack that answered a number from `random` got no signature](random-numbers-unrecorded.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |

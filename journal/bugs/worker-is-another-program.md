@@ -1,6 +1,6 @@
 # A server whose worker is another program was called protected
 
-Ids: sandbox-500. Fixed.
+Ids: sandbox-500, sandbox-504. Fixed.
 
 **Found by** a tester, with Postfix.
 
