@@ -99,7 +99,8 @@ class Sanitized(Server):
 
     def __init__(self, example: Protected) -> None:
         super().__init__(example, "sanitized", [example.sanitized / example.program.name])
-        self.environment["ASAN_OPTIONS"] = f"{native.SANITIZER_OPTIONS}:log_path={self.root}/reports/report"
+        options = [native.SANITIZER_OPTIONS, *getattr(self.recipe, "SANITIZER_OPTIONS", [])]
+        self.environment["ASAN_OPTIONS"] = ":".join([*options, f"log_path={self.root}/reports/report"])
 
     def start(self) -> None:
         (self.root / "reports").mkdir(exist_ok=True)

@@ -13,6 +13,8 @@ sed 's/^EXIM_USER=.*/EXIM_USER=ref:www-data/; s/^SUPPORT_DANE=/#&/; s/^EXIM_MONI
 printf '%s\n' USE_GNUTLS=yes USE_GNUTLS_PC=gnutls "CC=$CC" 'CFLAGS=-O2 -w -fno-strict-aliasing' >>Local/Makefile
 make -j$JOBS build=here
 """
+# After a handshake, Exim measures a string in its pool that has no end unless fresh memory is zeros.
+SANITIZER_OPTIONS = ["max_malloc_fill_size=0"]
 PROGRAM = "build-here/exim"
 ARGUMENTS = ["-C", "exim.conf", "-bdf"]
 SETTINGS = {"max_request_bytes": 65536}

@@ -187,6 +187,13 @@ bool cordon_continues_attack(const struct cordon_fault *fault);
  * the process. Attempts may be nested. No exception or `longjmp` may leave `work`. */
 void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), void *argument);
 
+/* ---- record/ */
+
+/* The hook for a server's own cipher. It says that `sealed`, from the connection that this thread read last, is as many
+ * bytes of `plain`. Calls must follow the order of the input. In a replay the server is sent `plain` instead. */
+void cordon_opened(const void *sealed, const void *plain, size_t length);
+bool cordon_is_replay(void);
+
 /* ---- log/ */
 
 /* Whether this is in a function that `cordon cc` has compiled. */

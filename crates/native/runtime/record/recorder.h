@@ -30,6 +30,9 @@ enum {
     RECORD_NOTE = 251,
     /* Random bytes that stand for numbers, to which more can be added. */
     RECORD_NUMBERS = 250,
+    /* The first bytes of some input that the server has decrypted, padded to this length, and then its plain text. */
+    RECORD_OPENED = 249,
+    OPENED_MARK_BYTES = 16,
 };
 
 /* `length` bytes of payload follow. */

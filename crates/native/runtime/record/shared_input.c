@@ -4,7 +4,7 @@
  * One of them may also accept a further connection for the session, as for an FTP transfer, and a replay would wait for
  * that. So its opening is shared too, but none of its input, since it may be anyone's.
  *
- * That memory holds no input but what each of them could read from the socket anyway, and goes when the connection does. One
+ * That memory holds no input but what each of them could read from the socket, or decrypt, and goes when the connection does. One
  * of them may have been taken over, so the others check all that they read there. The recorder's lock guards this file. */
 #include <errno.h>
 #include <string.h>
@@ -52,8 +52,10 @@ static size_t give(const struct record *record) {
     return offset;
 }
 
+static bool is_input(const struct record *record) { return is_stream_input(record) || record->kind == RECORD_OPENED; }
+
 void cordon_give_input(const struct record *record) {
-    if (is_stream_input(record) && cordon_is_input_shared(record) && seen < SHARED_BYTES)
+    if (is_input(record) && cordon_is_input_shared(record) && seen < SHARED_BYTES)
         seen = give(record) + record_bytes(record->length);
 }
 
@@ -71,7 +73,7 @@ const void *cordon_take_input(struct record *header) {
     header->kind = __atomic_load_n(&given->kind, __ATOMIC_RELAXED);
     const size_t end = seen + record_bytes(header->length);
     const bool is_opening = header->kind == CORDON_OPEN && !header->length;
-    if (!header->time_ns || !(is_stream_input(header) || is_opening) || header->length > PAYLOAD_BYTES_MAX || end > SHARED_BYTES) return NULL;
+    if (!header->time_ns || !(is_input(header) || is_opening) || header->length > PAYLOAD_BYTES_MAX || end > SHARED_BYTES) return NULL;
     if (is_opening) {
         header->connection = cordon_new_connection_number();
         header->listener = __atomic_load_n(&given->listener, __ATOMIC_RELAXED);

@@ -14,6 +14,12 @@ _Static_assert(2 * RECORDS_MAX < NAMES, "the table of names never fills");
 
 enum named { CONNECTION, SENDER, DATAGRAM_SOCKET };
 
+/* A byte of the transcript, by the start of its event and its offset in that one's payload. */
+struct place {
+    char *event;
+    uint32_t offset;
+};
+
 /* One of those. The transcript numbers them afresh, so that it says nothing of addresses. */
 struct name {
     uint32_t recorded;
@@ -30,6 +36,8 @@ struct name {
     /* The end of its handshake, and the time of its first read that TLS had not decrypted. */
     const struct record *terms;
     uint64_t first_ns;
+    /* Where its input that has not been replaced by plain text begins. */
+    struct place sealed;
 };
 
 struct writer {
@@ -40,6 +48,7 @@ struct writer {
     uint32_t only; /* The one connection or sender to write, or zero for all. */
     uint64_t time_ns;
     const struct name *last;
+    unsigned lost_marks;
 };
 
 static struct name *find_name(struct writer *writer, enum named what, uint32_t recorded) {
@@ -120,14 +129,44 @@ static void put_opening(struct writer *writer, struct name *name, struct cordon_
 static void introduce(struct writer *writer, struct name *name, const struct record *record) {
     name->introduced = 1;
     name->number = writer->numbers++;
+    name->sealed.event = writer->cursor;
     if (name->what != CONNECTION) return;
     const bool begins_with_tls = name->terms ? !name->first_ns || name->first_ns >= hello_ns_of(name) : record->tls;
     put_opening(writer, name, (struct cordon_event){.kind = record->dialled ? CORDON_DIAL : CORDON_OPEN, .tls = begins_with_tls, .listener = record->listener});
 }
 
+/* Steps over the next byte of this connection's input, and returns it. */
+static char *next_input(const struct writer *writer, const struct name *name, struct place *place) {
+    for (struct cordon_event event; place->event < writer->cursor; *place = (struct place){place->event + sizeof event + event.length, 0}) {
+        memcpy(&event, place->event, sizeof event);
+        if (event.kind == CORDON_DATA && event.connection == name->number && place->offset < event.length) return place->event + sizeof event + place->offset++;
+    }
+    return NULL;
+}
+
+static bool input_begins(const struct writer *writer, const struct name *name, struct place place, const char *mark, size_t bytes) {
+    for (const char *byte; bytes; bytes--)
+        if (!(byte = next_input(writer, name, &place)) || *byte != *mark++) return false;
+    return true;
+}
+
+/* A mark is lost if its input is older than the recording. Each costs a search of all that follows, so only a few may. */
+static void put_plain_text(struct writer *writer, struct name *name, const struct record *record) {
+    enum { LOST_MARKS_MAX = 256 };
+    if (!writer->cursor || !name->introduced || record->length <= OPENED_MARK_BYTES || writer->lost_marks >= LOST_MARKS_MAX) return;
+    const char *mark = (const char *)(record + 1), *plain = mark + OPENED_MARK_BYTES;
+    size_t bytes = record->length - OPENED_MARK_BYTES;
+    struct place place = name->sealed;
+    while (!input_begins(writer, name, place, mark, bytes < OPENED_MARK_BYTES ? bytes : OPENED_MARK_BYTES))
+        if (!next_input(writer, name, &place)) return (void)writer->lost_marks++;
+    for (char *byte; bytes && (byte = next_input(writer, name, &place)); bytes--) *byte = *plain++;
+    name->sealed = place;
+}
+
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN && !writer->only) put_drop(writer, record);
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
+    if (record->kind == RECORD_OPENED) return put_plain_text(writer, name_of(writer, record), record);
     uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : is_random(record) ? CORDON_RANDOM : record->kind;
     struct cordon_event event = {.kind = kind, .length = record->length};
     struct name *name = is_random(record) ? NULL : name_of(writer, record);
