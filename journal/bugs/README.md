@@ -872,6 +872,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-500, sandbox-504 | [A server whose worker is another program was called protected](worker-is-another-program.md) |
 | sandbox-502 | [An attack behind most kinds of TLS got no signature](tls-not-followed.md) |
 | sandbox-503 | [An attack that answered a number from `random` got no signature](random-numbers-unrecorded.md) |
+| sandbox-505 | [An attack behind a server's own cipher got no signature](own-cipher.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |

@@ -8,6 +8,6 @@ Ids: sandbox-503. Fixed.
 
 **Cause.** Only the kernel's random bytes were recorded. The generator had been seeded in start-up, and had moved on since.
 
-**Fix.** [Each result is recorded](../decisions/recorder.md#rules-that-were-not-obvious), among the transcript's random bytes.
+**Fix.** [Each result is recorded](../decisions/recorder.md#rules-that-were-not-obvious), in a note.
 
 **Test.** `testing/known-bugs/run sandbox-503`.

@@ -10,4 +10,6 @@ Ids: sandbox-500, sandbox-504. Fixed.
 
 **Fix.** The supervisor asks the kernel whether the probe's byte was read. A build is refused if even one port's byte is unread and the server has run another program for it. An unknown object's overrun is a `buffer-overflow`. A server that reads first and then runs a worker still builds, and a fault in that worker is logged as `unreproduced`.
 
-**Test.** `testing/known-bugs/run sandbox-500`, and four shapes in the replay's `building.rs`.
+The owner can now [enrol the worker](../decisions/workers.md).
+
+**Test.** `testing/known-bugs/run sandbox-500 sandbox-504`, and four shapes in the replay's `building.rs`.

@@ -33,6 +33,6 @@ connections, up to 64 of them or 32 KB, stay in the second list, which they may 
 - **A peek counts until reads have had all of its bytes**, under TLS and for datagrams too. Until then it stands in for those reads.
 - **A UDP socket that was never bound has no position.** The C library's own such sockets are seen by the sandbox and not by the recorder, so the two would count differently. A replay gives its datagram to every unbound socket, from the loopback address.
 - **Random bytes are recorded only on a thread that has served input, and never inside `SSL_read`**, where they become keys.
-- **The results of `random` and its kin are recorded, and never their seed.** One whole result can give a 32-bit seed away, so each 16 bits have a word of their own, which the minimiser overwrites unless the fault needs it. A replay gives up if the server then uses a seed again, since a liar could make two runs of one sequence differ.
+- **The results of `random` and its kin are recorded in notes of their own, and never their seed.** They were first among the random bytes, in words of 16 bits. A tester showed that a fault which needs `n % 7 == 3` then kept whole draws, which give the generator's state away, and that older evidence lost its bytes to `rand`. Now each needed number gets up to 64 stand-ins, and evidence that needs over 16 drawn bits is not reported. A replay gives no number after a request has seeded the generator, and gives up if that happens later, since a liar could make two runs of one sequence differ.
 - **Input that was rewound is withdrawn.** A replay ends at its first fault, so a known exploit would hide a new one. A hook drops its client itself, so that input stays.
 - **Connections and senders are numbered afresh in each transcript**, which therefore says nothing of addresses.

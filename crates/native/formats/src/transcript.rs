@@ -81,6 +81,8 @@ impl Event {
     pub const CERTIFICATE_NOTE: u8 = b'c';
     /// The kind of note that says that a client's certificate did not verify.
     pub const UNVERIFIED_NOTE: u8 = b'u';
+    /// The kind of the note which has results of `random` and its kin.
+    pub const NUMBERS_NOTE: u8 = b'd';
 
     /// A *note* follows a connection's opening, and tells a replay something that the bytes do not,
     /// such as the protocol that TLS agreed on. `cordon_notes.h` lists the kinds.

@@ -61,9 +61,8 @@ enum cordon_event_kind {
     CORDON_DIAL = 7,
 };
 
-/* A result of `random` or its kin is random bytes, in words of four that each hold this many of its bits, lowest first.
- * Only so many results are recorded after each other event. */
-enum { CORDON_NUMBER_WORD_BITS = 16, CORDON_NUMBERS_MAX = 32 };
+/* Only so many results of `random` and its kin are recorded after each other event. */
+enum { CORDON_NUMBERS_MAX = 32 };
 
 enum { CORDON_UNBOUND = 0xffff };
 

@@ -1,7 +1,7 @@
 /* A *note* tells a replay something about a connection that its bytes do not.
  *
  * Notes follow an opening, a datagram or a close, as CORDON_RANDOM events. The build's replay library reads those of an
- * origin and a reset, and the supervisor those of TLS. No client can write one. */
+ * origin and a reset, and the supervisor the others. No client can write one. */
 #ifndef CORDON_NOTES_H
 #define CORDON_NOTES_H
 
@@ -18,6 +18,7 @@ enum cordon_note_kind {
     CORDON_NOTE_VERSION = 'v',     /* TLS had a version below 1.3. It has one zero byte. */
     CORDON_NOTE_CUT_SHORT = 'e',   /* It follows a close of which TLS gave no notice, and has one zero byte. */
     CORDON_NOTE_RESET = 'r',       /* It follows a close that was a reset, and has one zero byte. */
+    CORDON_NOTE_NUMBERS = 'd',     /* It may follow any event, and has results of `random` and its kin, of 8 bytes each. */
 };
 
 /* A transcript holds no address, so a replay makes up one of the same kind. */

@@ -228,8 +228,8 @@ static inline void *cordon_map_unnoted(void *address, size_t bytes, long protect
  * the access is to go ahead. */
 void cordon_replay_arm(void);
 void cordon_replay_fault(const struct cordon_fault *fault);
-/* Returns the transcript's next number, which has so many words, or else `own`. */
-uint64_t cordon_replay_number(uint64_t own, unsigned words);
+/* Returns the transcript's next number, or else `own`. */
+uint64_t cordon_replay_number(uint64_t own);
 bool cordon_replay_tolerates(const struct cordon_fault *fault);
 /* Tells of a crash that has reached the program's own handler, and again if that recovers. */
 void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered);

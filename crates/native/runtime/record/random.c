@@ -56,15 +56,10 @@ WRAPPER uint32_t arc4random_uniform(uint32_t bound) {
 }
 #endif
 
-/* One whole number may give its generator's seed away. So each 16 bits have a word of their own, which a minimiser
- * overwrites unless the fault needs it. Returns the number that the program is to get. */
+/* Returns the number that the program is to get. */
 static uint64_t drawn(uint64_t number, unsigned bits) {
-    const unsigned words = (bits + CORDON_NUMBER_WORD_BITS - 1) / CORDON_NUMBER_WORD_BITS;
-    if (cordon_replay_number) return cordon_replay_number(number, words) & ((UINT64_C(1) << bits) - 1);
-    if (!cordon_contain_enabled || !cordon_record_wants_number() || !is_for_request()) return number;
-    uint32_t parts[3];
-    for (unsigned at = 0; at < words; at++) parts[at] = (uint16_t)(number >> at * CORDON_NUMBER_WORD_BITS);
-    cordon_record_number(parts, words * sizeof *parts);
+    if (cordon_replay_number) return cordon_replay_number(number) & ((UINT64_C(1) << bits) - 1);
+    if (cordon_contain_enabled && cordon_record_wants_number() && is_for_request()) cordon_record_number(number);
     return number;
 }
 

@@ -267,13 +267,14 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
 bool cordon_record_wants_number(void) { return __atomic_load_n(&numbers, __ATOMIC_RELAXED) < CORDON_NUMBERS_MAX; }
 
 /* Some servers draw many numbers for a request, so neighbours share a record, and the first one's time. */
-void cordon_record_number(const void *words, size_t bytes) {
+void cordon_record_number(uint64_t number) {
+    const size_t bytes = sizeof number;
     if (!lock()) return;
     if (latest) {
         struct records *newer = &lists[NEWER];
         const bool has_room = latest->kind == RECORD_NUMBERS && newer->used + RECORD_BYTES_MIN <= RECORDER_HALF_BYTES;
         if (!has_room) *append(0) = (struct record){.time_ns = last_record_ns = now_ns(CLOCK_MONOTONIC), .descriptor = -1, .kind = RECORD_NUMBERS};
-        memcpy((char *)(latest + 1) + latest->length, words, bytes);
+        memcpy((char *)(latest + 1) + latest->length, &number, bytes);
         newer->used += record_bytes(latest->length + bytes) - record_bytes(latest->length);
         latest->length += bytes;
         __atomic_add_fetch(&numbers, 1, __ATOMIC_RELAXED);

@@ -28,7 +28,7 @@ enum {
     RECORD_PEEKED_DATAGRAM = 252,
     /* See `cordon_notes.h`. */
     RECORD_NOTE = 251,
-    /* Random bytes that stand for numbers, to which more can be added. */
+    /* Results of `random` and its kin, to which more can be added. */
     RECORD_NUMBERS = 250,
     /* The first bytes of some input that the server has decrypted, padded to this length, and then its plain text. */
     RECORD_OPENED = 249,
@@ -80,7 +80,7 @@ static inline struct record *record_at(const struct records *records, size_t off
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
 void cordon_note_random(const struct iovec *parts, ssize_t length);
 bool cordon_record_wants_number(void);
-void cordon_record_number(const void *words, size_t bytes);
+void cordon_record_number(uint64_t number);
 /* These record a connection's notes. */
 void cordon_record_origin(int descriptor);
 void cordon_record_flag(int descriptor, uint8_t kind);

@@ -135,6 +135,14 @@ static void introduce(struct writer *writer, struct name *name, const struct rec
     put_opening(writer, name, (struct cordon_event){.kind = record->dialled ? CORDON_DIAL : CORDON_OPEN, .tls = begins_with_tls, .listener = record->listener});
 }
 
+static void put_numbers(struct writer *writer, const struct record *record) {
+    struct cordon_note note = {.kind = CORDON_NOTE_NUMBERS, .length = record->length};
+    memcpy(note.mark, CORDON_NOTE_MARK, sizeof note.mark);
+    put(writer, &(struct cordon_event){.kind = CORDON_RANDOM, .length = sizeof note + note.length}, sizeof(struct cordon_event));
+    put(writer, &note, sizeof note);
+    put(writer, record + 1, note.length);
+}
+
 /* Steps over the next byte of this connection's input, and returns it. */
 static char *next_input(const struct writer *writer, const struct name *name, struct place *place) {
     for (struct cordon_event event; place->event < writer->cursor; *place = (struct place){place->event + sizeof event + event.length, 0}) {
@@ -167,7 +175,7 @@ static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN && !writer->only) put_drop(writer, record);
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
     if (record->kind == RECORD_OPENED) return put_plain_text(writer, name_of(writer, record), record);
-    uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : is_random(record) ? CORDON_RANDOM : record->kind;
+    uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
     struct cordon_event event = {.kind = kind, .length = record->length};
     struct name *name = is_random(record) ? NULL : name_of(writer, record);
     const bool is_of_handshake = name && name->terms && (record == name->terms || is_handshake(record, hello_ns_of(name)));
@@ -177,6 +185,7 @@ static void put_record(struct writer *writer, const struct record *record) {
     if (name && !name->introduced) introduce(writer, name, record);
     if (is_of_handshake && !name->has_begun_tls) put_opening(writer, name, (struct cordon_event){.kind = CORDON_OPEN, .tls = true, .listener = record->listener});
     if (is_of_handshake || record->kind == CORDON_OPEN || record->kind == RECORD_TERMS) return;
+    if (record->kind == RECORD_NUMBERS) return put_numbers(writer, record);
     if (record->kind == RECORD_NOTE) event.kind = CORDON_RANDOM;
     else event.connection = name ? name->number : 0;
     event.listener = is_datagram(record) ? record->listener : 0;

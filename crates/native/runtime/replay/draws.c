@@ -6,39 +6,37 @@
 
 #include "cordon_runtime.h"
 
-enum { SEEDS_MAX = 64 };
+/* The supervisor writes this at the end of the world's random bytes. */
+struct numbers {
+    uint64_t count, taken, list[CORDON_NUMBERS_MAX];
+};
 
-/* The seeds that the generators have had, and whether a number has come from the transcript. */
-static uint64_t seeds[SEEDS_MAX];
-static unsigned seed_count;
-static bool has_replaced;
+static bool has_replaced, is_seeded;
 
-EXPORTED uint64_t cordon_replay_number(uint64_t own, unsigned words) {
-    static unsigned given;
-    uint32_t parts[4];
-    if (!world || words > COUNT(parts) || world->random_taken + words * sizeof *parts > world->random_length) return own;
-    if (!world->random_taken) given = 0;
-    if (given++ >= CORDON_NUMBERS_MAX) return own;
-    fill_random((uint8_t *)parts, words * sizeof *parts);
-    uint64_t number = 0;
-    while (words--) number = number << CORDON_NUMBER_WORD_BITS | (uint16_t)parts[words];
+EXPORTED uint64_t cordon_replay_number(uint64_t own) {
+    if (!world || is_seeded || world->random_length > RANDOM_MAX - sizeof(struct numbers)) return own;
+    struct numbers *numbers = (struct numbers *)(world->random + RANDOM_MAX) - 1;
+    if (numbers->taken >= numbers->count) return own;
     has_replaced = true;
-    return number;
+    return numbers->list[__atomic_fetch_add(&numbers->taken, 1, __ATOMIC_RELAXED) % CORDON_NUMBERS_MAX];
 }
 
-/* A server that uses a seed again may count on the same numbers, and a liar's transcript would give it others. */
-static void note_seed(uint64_t seed) {
-    bool is_known = false;
-    for (unsigned at = 0; at < seed_count && at < SEEDS_MAX; at++) is_known |= seeds[at] == seed;
-    if (has_replaced && (is_known || seed_count >= SEEDS_MAX)) give_up("repeat the numbers of a seed");
-    if (!is_known && seed_count++ < SEEDS_MAX) seeds[seed_count - 1] = seed;
+/* A server that sets its generator for a request may count on the numbers that follow, or on having had them before. A
+ * liar's transcript would give it others. */
+static void note_seed(void) {
+    if (has_replaced) give_up("repeat the numbers of a seed");
+    is_seeded |= replaying && world->dozing;
 }
 
-#define SEEDS(name, type)                                    \
-    EXPORTED void name(type seed) {                          \
-        note_seed(seed);                                     \
-        ((void (*)(type))dlsym(RTLD_NEXT, #name))(seed);     \
+#define SEEDS(result, name, parameters, ...)                                      \
+    EXPORTED result name parameters {                                             \
+        note_seed();                                                              \
+        return ((__typeof__(&(name)))dlsym(RTLD_NEXT, #name))(__VA_ARGS__);       \
     }
-SEEDS(srand, unsigned)
-SEEDS(srandom, unsigned)
-SEEDS(srand48, long)
+SEEDS(void, srand, (unsigned seed), seed)
+SEEDS(void, srandom, (unsigned seed), seed)
+SEEDS(void, srand48, (long seed), seed)
+SEEDS(unsigned short *, seed48, (unsigned short seed[3]), seed)
+SEEDS(void, lcong48, (unsigned short terms[7]), terms)
+SEEDS(char *, initstate, (unsigned seed, char *state, size_t bytes), seed, state, bytes)
+SEEDS(char *, setstate, (char *state), state)

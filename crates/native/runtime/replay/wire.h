@@ -108,7 +108,7 @@ struct world {
     uint64_t name_count;
     uint8_t mode, has_guess, guess, follows; /* See `Request` in the crate. */
     uint8_t has_read_timed_out, unused[3];
-    uint8_t random[RANDOM_MAX];
+    uint8_t random[RANDOM_MAX]; /* If that leaves room, its end is a `struct numbers` of draws.c. */
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
         /* For a server with no names: rules for what it is to find although it is missing, as strings, up to an empty

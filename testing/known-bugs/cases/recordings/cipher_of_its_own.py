@@ -7,6 +7,7 @@ Before the fix: the transcript holds only ciphertext, and the attack gets no sig
 
 import itertools
 
+from rig.program import wait_for
 from rig.recordings import FreshDetector
 from rig.verdict import expect, fixed_bug
 
@@ -52,10 +53,15 @@ def answers(detector, name):
         return len(name) > 8 or (heard + client.makefile("rb").read()).count(b"ok")
 
 
+def is_signed(detector):
+    return any(it["kind"] == "signature" for it in detector.host.log())
+
+
 @fixed_bug("sandbox-505")
 def case():
     detector = FreshDetector("sealed", SOURCE)
     assert answers(detector, b"ada") == 2
     answers(detector, b"A" * 40)
-    expect(detector.signs(1), "the attack is signed")
+    wait_for(lambda: is_signed(detector) or '"event":"unreproduced"' in detector.host.said())
+    expect(is_signed(detector), "the attack is signed")
     expect(b"swordfish" not in detector.evidence(), "the password stays behind")

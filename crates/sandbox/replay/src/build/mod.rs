@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use crate::Error;
 use crate::bundle::BUNDLE_BYTES_MAX;
 pub use config::{Config, REQUEST_BYTES_MAX};
+pub(crate) use keys::holds_private_key;
 pub(crate) use pack::is_made_up;
 pub use trial::benign_files;
 pub(crate) use trial::{describe, every_site};

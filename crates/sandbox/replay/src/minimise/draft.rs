@@ -60,6 +60,8 @@ pub struct Draft {
     pub clock: Clock,
     /// Neighbouring reads or pauses that have the same number here are played as one.
     pub sends: Vec<usize>,
+    /// What comes before the first client is the end of a worker's start-up, without which it serves nobody.
+    pub has_start_up: bool,
     is_ticking: bool,
     /// The time from the first event to each.
     times_ns: Vec<u64>,
@@ -92,8 +94,29 @@ impl Draft {
             Some(*time)
         });
         let (times_ns, sends) = (times_ns.collect(), (0..events.len()).collect());
-        let (suspects, clock, is_ticking) = Default::default();
-        Self { events, owners, by_owner, suspects, clock, sends, is_ticking, times_ns }
+        let (suspects, clock, has_start_up, is_ticking) = Default::default();
+        Self {
+            events,
+            owners,
+            by_owner,
+            suspects,
+            clock,
+            sends,
+            has_start_up,
+            is_ticking,
+            times_ns,
+        }
+    }
+
+    /// A draft of other events for the same server.
+    pub fn with_events(&self, events: Vec<Event>) -> Self {
+        Self { has_start_up: self.has_start_up, ..Self::new(events) }
+    }
+
+    pub fn after_start_up(&self, kept: Kept) -> Kept {
+        let start_up =
+            self.owners.iter().take_while(|it| self.has_start_up && !it.is_client()).count();
+        (0..start_up).chain(kept.into_iter().filter(|at| *at >= start_up)).collect()
     }
 
     pub fn plain_events_of(&self, owner: Owner) -> Kept {
@@ -231,7 +254,7 @@ impl Draft {
                 last_of_client = Some(at);
                 last_request = self.input(at).map(|_| at).or(last_request);
             } else if self.opens(at) {
-                if last_of_client.is_none_or(|caller| at - caller > CALLERS_MAX) {
+                if last_of_client.map_or(!self.has_start_up, |caller| at - caller > CALLERS_MAX) {
                     waiting.insert(owner, Vec::new());
                 }
             } else if let Some(greetings) = waiting.get_mut(&owner) {
@@ -283,7 +306,8 @@ fn with_tokens_of_tls_greetings(events: &[Event]) -> Vec<Event> {
 }
 
 fn is_random(event: &Event) -> bool {
-    matches!(event, Event::Random { .. }) && event.note_kind().is_none()
+    matches!(event, Event::Random { .. })
+        && matches!(event.note_kind(), None | Some(Event::NUMBERS_NOTE))
 }
 
 /// Random bytes belong to the client whose event made the server ask for them.

@@ -146,7 +146,8 @@ impl Search<'_> {
     }
 
     /// Tries these events in each manner that makes a difference to them.
-    fn find_manner(&mut self, mut kept: Kept) -> Found {
+    fn find_manner(&mut self, kept: Kept) -> Found {
+        let mut kept = self.draft.after_start_up(kept);
         let mut manners =
             [Manner::AsRead, Manner::FullReadsJoined, Manner::Joined, Manner::Ticking];
         // A witness's budget grows with the bytes, and may not cover an event for each.
@@ -256,6 +257,7 @@ impl Search<'_> {
             }
             kept.retain(|at| !left_out.contains(at));
             kept.sort_unstable();
+            kept = self.draft.after_start_up(kept);
             // Without its last event, the recording cannot be expected to fault.
             let is_last = |at| Some(&at) == kept.last();
             match self.play(&self.trial(&kept))? {

@@ -14,6 +14,7 @@ mod pieces;
 mod random;
 mod replays;
 mod rounds;
+mod secrets;
 mod text;
 mod thin;
 
@@ -94,11 +95,12 @@ pub(crate) fn minimise_for(
     let evidence = search(&replays, recording, clients, deadline)?;
     let later = deadline + OVERWRITING_TIME;
     if replays.confirms(&evidence, later).ok()? {
-        return Some(evidence);
+        return secrets::withhold(sandbox, evidence, is_wanted);
     }
     drop(replays);
     let deadline = if clients == Clients::Last { deadline } else { later };
-    search(&Replays::new(sandbox, is_wanted), recording, clients, deadline)
+    let evidence = search(&Replays::new(sandbox, is_wanted), recording, clients, deadline)?;
+    secrets::withhold(sandbox, evidence, is_wanted)
 }
 
 fn search(
@@ -109,15 +111,19 @@ fn search(
 ) -> Option<Transcript> {
     // A replay's client has a made-up address, which the server's access rules may refuse. So it is first a local one.
     // Its certificate has lost its chain, which the server may refuse too.
-    let (origin, unverified) = (Event::ORIGIN_NOTE, Event::UNVERIFIED_NOTE);
+    // Few faults need its random numbers, and a replay gives up if it is seeded after taking one.
+    let (origin, unverified, numbers) =
+        (Event::ORIGIN_NOTE, Event::UNVERIFIED_NOTE, Event::NUMBERS_NOTE);
     let has = |kind: &u8| recording.events.iter().any(|it| it.note_kind() == Some(*kind));
-    let omissions = [&[origin][..], &[], &[origin, unverified], &[unverified]];
+    let omissions =
+        [&[origin, numbers][..], &[numbers], &[origin], &[], &[origin, unverified], &[unverified]];
     let search = |left_out: &[u8]| {
         let mut events = recording.events.clone();
         events.retain(|event| event.note_kind().is_none_or(|it| !left_out.contains(&it)));
         let (optional_trials, shown, masked, stand_ins, refused, untried, changes) =
             Default::default();
-        let (draft, ending) = (Draft::of_recording(&events), Ending::Usual);
+        let (mut draft, ending) = (Draft::of_recording(&events), Ending::Usual);
+        draft.has_start_up = replays.is_of_worker();
         Search {
             replays,
             draft,

@@ -54,7 +54,7 @@ fn apply(draft: &Draft, patches: &[Patch], version: &mut Version, groups: &[Grou
 impl Search<'_> {
     pub(super) fn overwrite(mut self, transcript: Transcript) -> Result<Transcript, GaveUp> {
         let kept = &Vec::from_iter(0..transcript.events.len());
-        self.draft = Draft::new(transcript.events);
+        self.draft = self.draft.with_events(transcript.events);
         (self.draft.clock, self.refused, self.untried) = (transcript.clock, Vec::new(), Vec::new());
         let originals = Vec::from_iter(kept.iter().map(|at| self.draft.contents(*at)));
         self.overwrite_certificates(kept)?;

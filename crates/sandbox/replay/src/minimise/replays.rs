@@ -122,6 +122,10 @@ impl<'a> Replays<'a> {
         }
     }
 
+    pub fn is_of_worker(&self) -> bool {
+        self.sandbox.bundle().is_worker()
+    }
+
     /// Plays a trial that no later one repeats, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);

@@ -147,10 +147,13 @@ fn set_clock(watch: &mut Watch, clock: Clock) -> Result<(), Stop> {
 }
 
 fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
-    let (mut random, earlier) = (Vec::new(), watch.peers.dials.len());
+    let (mut random, mut numbers, earlier) = (Vec::new(), Vec::new(), watch.peers.dials.len());
     let speaks_tls = watch.peers.handshakes.manner != Manner::Skipped;
     for (at, event) in events.iter().enumerate() {
         match event {
+            _ if speaks_tls && event.note_kind() == Some(Event::NUMBERS_NOTE) => {
+                numbers.extend(event.note(Event::NUMBERS_NOTE).unwrap_or_default());
+            }
             _ if speaks_tls && is_own_note(event) => {}
             Event::Random { bytes } => random.extend_from_slice(bytes),
             Event::Dial { connection, tls } if watch.peers.dials.len() < DIALS_MAX => {
@@ -164,6 +167,9 @@ fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
     }
     if !random.is_empty() {
         watch.world.set_random(&random)?;
+    }
+    if !numbers.is_empty() {
+        watch.world.set_numbers(&numbers)?;
     }
     Ok(())
 }

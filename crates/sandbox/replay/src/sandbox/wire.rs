@@ -314,4 +314,18 @@ impl World {
         self.set(Word::RandomLength, bytes.len() as u64)?;
         self.set(Word::RandomTaken, 0)
     }
+
+    /// Writes a `struct numbers`, unless the random bytes need its room.
+    pub fn set_numbers(&self, numbers: &[u8]) -> io::Result<()> {
+        const WORD_BYTES: usize = size_of::<u64>();
+        const LIST_BYTES: usize = 32 * WORD_BYTES;
+        let start = (RANDOM_MAX - LIST_BYTES - 2 * WORD_BYTES) as u64;
+        if self.get(Word::RandomLength)? > start {
+            return Ok(());
+        }
+        let list = &numbers[..numbers.len().min(LIST_BYTES)];
+        let count = ((list.len() / WORD_BYTES) as u64).to_le_bytes();
+        let bytes = [&count, &[0; WORD_BYTES], list].concat();
+        self.0.write_all_at(&bytes, Word::FirstRandom as u64 * 8 + start)
+    }
 }

@@ -22,6 +22,9 @@ use visit::Visit;
 const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitimate traffic could \
     become a signature. Add some";
 
+const NO_HANDSHAKE: &str = "its first port refuses the sandbox's TLS client. Unless that is for lack of a name or a \
+    certificate, an attack behind TLS will get no signature. The client has TLS 1.2 and 1.3, ECDHE with AEAD, and no \
+    renegotiation";
 const ENROL_THE_WORKER: &str = ". Make that program the `command`, as `cordon service watch` shows";
 
 type Kind = (SiteKey, Class, bool, bool, Sides);
@@ -169,6 +172,7 @@ impl Lessons {
         let probe = Transcript { events: vec![open, data], ..Transcript::default() };
         let probed = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
         lessons.called_for_help = probed.called_for_help;
+        lessons.warnings.extend(probed.outlook.handshakes.has_failed().then(|| NO_HANDSHAKE.into()));
         bundle.manifest.transport = match probed {
             Outcome { has_listener: false, .. } => Transport::Datagrams,
             _ if probed.heard.plaintext => Transport::Tls,

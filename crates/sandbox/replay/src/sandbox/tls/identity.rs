@@ -158,6 +158,8 @@ impl ServerCertVerifier for Anyone {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         // A server that has a choice signs soonest with a curve.
-        KEY_KINDS.iter().rev().flat_map(|it| it.2).copied().collect()
+        let usual = KEY_KINDS.iter().rev().flat_map(|it| it.2).copied();
+        // These are for a key that is itself of RSA-PSS.
+        usual.chain([0x0809, 0x080a, 0x080b].map(SignatureScheme::from)).collect()
     }
 }

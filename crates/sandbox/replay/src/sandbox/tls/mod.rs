@@ -57,6 +57,11 @@ impl Handshakes {
         (self.has_lacked_certificate && !has_fault).then_some(Manner::WithStandIns)
     }
 
+    /// Whether the server has spoken TLS, and then refused a handshake or broken one off.
+    pub fn has_failed(&self) -> bool {
+        self.has_answer && self.unfinished > 0
+    }
+
     /// Whether the server could read all the plain text, from the clients that really sent it.
     pub fn are_faithful(&self) -> bool {
         self.unfinished == 0 && !self.has_stood_in
