@@ -8,6 +8,6 @@ Ids: verdict-261. Open.
 
 **Cause.** The recorder has plaintext only under OpenSSL. Dropbear makes each session's key from its host key, its process id, the time and nine files in `/proc`, so a replay cannot decrypt what the client sent.
 
-**Why it is open.** A replay would need the host's private key, which a build must not hold, and a transcript would give away the session's. Nor can `build` tell a cipher from any other parser. Debian's Dropbear is refused for another reason, but one that is compiled with `DROPBEAR_REEXEC` off would not be.
+**Why it is open.** It takes [a hook](own-cipher.md) from the owner. Without one, a replay would need the host's private key, which a build must not hold, and a transcript would give away the session's. Nor can `build` tell a cipher from any other parser. Debian's Dropbear is refused for another reason, but one that is compiled with `DROPBEAR_REEXEC` off would not be.
 
 **Test.** `recordings/key_from_the_process.py` in `testing/known-bugs/cases`, an expected failure.

@@ -23,10 +23,15 @@ const KEPT_BITS_MAX: u32 = 16;
 const NUMBER_BYTES: usize = 8;
 
 /// Returns `None` if the evidence cannot do without a secret.
-pub(super) fn withhold(sandbox: &Sandbox, evidence: Transcript, is_wanted: IsWanted) -> Option<Transcript> {
+pub(super) fn withhold(
+    sandbox: &Sandbox,
+    evidence: Transcript,
+    is_wanted: IsWanted,
+) -> Option<Transcript> {
     let is_start_up = |it: &&Event| !matches!(it, Event::Open { .. } | Event::Datagram { .. });
     let start_up = evidence.events.iter().take_while(is_start_up);
-    let told = start_up.flat_map(|it| if let Event::Data { bytes, .. } = it { &bytes[..] } else { &[] });
+    let told =
+        start_up.flat_map(|it| if let Event::Data { bytes, .. } = it { &bytes[..] } else { &[] });
     if holds_private_key(&Vec::from_iter(told.copied())) {
         return None;
     }

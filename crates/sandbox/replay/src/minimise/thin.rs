@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cordon_native::{Event, Transcript};
 
-use super::draft::{CALLERS_MAX, Kept, Owner};
+use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
 use super::pieces::{is_filler, length_in, words};
 use super::rounds::{Group, Parts, Version, even_groups};

@@ -172,7 +172,9 @@ impl Lessons {
         let probe = Transcript { events: vec![open, data], ..Transcript::default() };
         let probed = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
         lessons.called_for_help = probed.called_for_help;
-        lessons.warnings.extend(probed.outlook.handshakes.has_failed().then(|| NO_HANDSHAKE.into()));
+        lessons
+            .warnings
+            .extend(probed.outlook.handshakes.has_failed().then(|| NO_HANDSHAKE.into()));
         bundle.manifest.transport = match probed {
             Outcome { has_listener: false, .. } => Transport::Datagrams,
             _ if probed.heard.plaintext => Transport::Tls,
