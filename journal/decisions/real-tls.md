@@ -56,3 +56,7 @@ The supervisor tells the library what it thinks of a certificate in its hello's 
 
 - Fixed random bytes in the client and from `getrandom` did not give the same keys in each replay. OpenSSL stirs in addresses and the processor's clock. The library now gives it a fixed generator.
 - A library that seeds itself at the hello would take the bytes that were recorded for a greeting's token. They are withheld for that step.
+
+## What a tester found afterwards
+
+0.3.0 signed three kinds of server that a real handshake did not: a key of RSA-PSS, which now works, a key of P-521 with TLS 1.2, and renegotiation. Offering P-521 without being able to use it mended the second, but a peer that prefers that curve then chooses it, so it was taken out again. `build` now warns if its first port's handshake fails.

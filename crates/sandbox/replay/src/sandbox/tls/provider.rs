@@ -48,12 +48,10 @@ impl Choices {
 }
 
 pub fn get() -> Arc<CryptoProvider> {
-    static GROUPS: [Group; 4] = [
+    static GROUPS: [Group; 3] = [
         Group(NamedGroup::X25519, &agreement::X25519),
         Group(NamedGroup::secp256r1, &agreement::ECDH_P256),
         Group(NamedGroup::secp384r1, &agreement::ECDH_P384),
-        // TLS 1.2 uses a certificate only if its curve is offered. An exchange on this one would fail, so it comes last.
-        Group(NamedGroup::secp521r1, &agreement::ECDH_P384),
     ];
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         #[expect(deprecated, reason = "it lacks post-quantum groups, and nothing here is secret")]

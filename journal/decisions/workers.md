@@ -1,0 +1,26 @@
+# Workers of another program
+
+A master that starts another program for its clients cannot be replayed, since a replay may execute nothing. So the worker is enrolled, and replayed alone. [The reference](../../docs/server-reference.md#a-worker-of-another-program) has the steps.
+
+| Option | For | Against |
+|---|---|---|
+| Let a replay execute programs | The service runs as it is | The filter survives `execve` and its handler does not. A worker that starts only for a client would miss the snapshot |
+| **The worker alone** | The snapshot and the confinement stay as they are. Other programs are already recorded as back ends | The owner lists what it inherits, and the master's bugs are not covered |
+
+- **The list is a file in the bundle,** which only the build's own replay library reads. So the manifest has not changed.
+- **`cordon service watch` traces a real start,** and describes each process just after `execve`, before it has opened anything.
+- **A worker that dials in start-up becomes the snapshot at that dial.** Packing the answers instead would send them to every host unminimised. The search puts the recording's start-up before each of its candidates. A client that comes first ends the replay without a verdict.
+- **That is a setting, and not a guess.** Otherwise any start-up that failed after a dial would build.
+
+## Trials
+
+Each was one run by hand, with a planted overrun of the stack, seven lab hosts and a debug build. The machine's load was several hundred on 32 cores, so the times are only bounds.
+
+TRIALS
+
+## Left to do
+
+- A service has one enrolled program. Several need a snapshot each, and a note in the transcript that says whose it is.
+- A worker that began dormant has not recorded its start-up, so with `back_ends_first` its faults are not reproduced.
+- Dials are matched by their order, and not by their addresses.
+- Dovecot was not tried.
