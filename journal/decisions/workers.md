@@ -16,7 +16,11 @@ A master that starts another program for its clients cannot be replayed, since a
 
 Each was one run by hand, with a planted overrun of the stack, seven lab hosts and a debug build. The machine's load was several hundred on 32 cores, so the times are only bounds.
 
-TRIALS
+| Server, and the bug's place | Result |
+|---|---|
+| Postfix 3.7's `smtpd`: `HELO` | Signed in 1.3 s and in 6.0 s. Variants were dropped, and mail was still delivered |
+| The same: a message's body, behind three other daemons | **Not signed,** with or without `STARTTLS`. Without, the whole recording reproduces it, and the search does not |
+| OpenSSH 9.2 with [its hook](../bugs/own-cipher.md): the user's name | Signed in **27 s and 33 s,** and once not within 30 s. A key still logged in |
 
 ## Left to do
 
