@@ -23,7 +23,7 @@ static bool awaits_back_end;
 static struct pollfd listeners[LISTENERS_MAX];
 static unsigned listener_count;
 
-#define FOR_EACH(item) \
+#define FOR_EACH_ITEM \
     for (struct item *item = (void *)list; (char *)item < list + list_bytes; item += 1 + (item->bytes + sizeof *item - 1) / sizeof *item)
 
 /* Unlike RAW, this is diverted as the server's own call would be. */
@@ -89,7 +89,7 @@ static main_function *own_main;
 /* The snapshot is taken in here, so each replay runs the whole of `main`. */
 static int main_with_client(int count, char **words, char **variables) {
     const long client = moved_away(AS_SERVER(accept, client_listener));
-    FOR_EACH(item) if (item->kind == CLIENT) AS_SERVER(dup2, client, item->descriptor);
+    FOR_EACH_ITEM if (item->kind == CLIENT) AS_SERVER(dup2, client, item->descriptor);
     AS_SERVER(close, client);
     __attribute__((musttail)) return own_main(count, words, variables);
 }
@@ -99,7 +99,7 @@ EXPORTED int __libc_start_main(main_function *main, int count, char **words, voi
     start();
     const long file = open_path("/.cordon/worker", O_RDONLY, 0);
     if (file >= 0) list_bytes = RAW(read, file, list, sizeof list), RAW(close, file);
-    FOR_EACH(item) give(item);
+    FOR_EACH_ITEM give(item);
     own_main = main;
     __typeof__(__libc_start_main) *next = dlsym(RTLD_NEXT, "__libc_start_main");
     __attribute__((musttail)) return next(client_listener < 0 ? main : main_with_client, count, words, first, last, loader, stack);
