@@ -53,6 +53,11 @@ A service was built again on each machine. That wanted clang if the headers diff
 The first run on 144 machines failed as it started. Servers took ports from 16384 up, which those machines give to clients, and 2 of 2,409 found theirs taken. One lost server ended the run, and ten machines missed that news and waited for three minutes.
 Now servers use ports below 4000 and get three tries, a run outlasts lost servers and a tenth of its machines, and place 0 waits until each has heard the end.
 
+## Many builds
+
+`copies` makes many services from `depot`, and `deploy` runs the real `cordon upgrade`. My first scenario had 150 hosts and 60 builds of 5 MB. Every host fetched every build onto the one disk, and I stopped it at 18 GB, before it was ready. The lab now refuses a run that could fill half of the free disk.
+A host leaves out builds only when the fleet has more than its budget. So showing that saving on real processes takes many disks, or a smaller budget.
+
 ## What a larger fleet costs the lab
 
 These are processor times of 0.3.0 on a busy machine, from one run each. The roster was whole, and 20 of its hosts were started, with no committee to answer them.

@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cordon_fixtures::depot;
 use rand::Rng;
 use rayon::prelude::*;
 
-use super::copy_folder;
-use crate::scenario::Scenario;
+use super::{Inputs, copy_folder};
+use crate::fleet::layout::Layout;
+use crate::scenario::{Action, Scenario};
 
 /// Makes a folder under `scratch` for each of the scenario's copies.
 pub fn make_all(scenario: &Scenario, scratch: &Path) -> Result<Vec<PathBuf>> {
@@ -33,4 +34,20 @@ pub fn make(scenario: &Scenario, scratch: &Path, name: &str, version: u64) -> Re
     scenario.rng(name, version).fill_bytes(&mut ballast);
     fs::write(folder.join(".ballast"), ballast)?;
     Ok(folder)
+}
+
+/// In a small fleet every host fetches every build, and these hosts all share one disk.
+pub fn check_room(scenario: &Scenario, inputs: &Inputs, layout: &Layout) -> Result<()> {
+    let Some(first) = scenario.copies.names.first() else { return Ok(()) };
+    let deploys = scenario.steps.iter().filter(|it| matches!(it.action, Action::Deploy(_))).count();
+    let builds = (scenario.copies.names.len() + deploys) * layout.local().len();
+    let needed_mb = (builds as u64 * fs::metadata(&inputs.0[first].built.path)?.len()) >> 20;
+    let disk = nix::sys::statvfs::statvfs(&layout.dir)?;
+    let free_mb = (disk.blocks_available() * disk.fragment_size()) >> 20;
+    ensure!(
+        needed_mb <= free_mb / 2,
+        "the hosts may fetch {needed_mb} MB of builds, which is over half of the {free_mb} MB that are free: \
+         give fewer hosts or `copies`, or `--work` on a larger disk"
+    );
+    Ok(())
 }

@@ -154,7 +154,7 @@ impl Inputs {
             inputs.add(service)?;
         }
         let warnings = inputs.0.values().flat_map(|service| &service.built.warnings);
-        warnings.for_each(|warning| eprintln!("warning: {warning}"));
+        BTreeSet::from_iter(warnings).iter().for_each(|warning| eprintln!("warning: {warning}"));
         let missing: Vec<_> = named.iter().filter(|name| !inputs.0.contains_key(**name)).collect();
         for name in missing {
             let is_server = *name == depot::SERVICE.name;

@@ -154,6 +154,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     let dirs = scenario.services.iter().cloned().chain(packed.filter(|it| it.is_dir()));
     let dirs = dirs.chain(copies::make_all(&scenario, &layout.shared())?);
     let inputs = Inputs::load(&Vec::from_iter(dirs), &named, &layout.shared())?;
+    copies::check_room(&scenario, &inputs, &layout)?;
     let servers = local_servers(&scenario, &inputs, &layout)?;
     let mut plan = Plan::new(&scenario, &inputs)?;
     if layout.place == 0 {
