@@ -38,6 +38,8 @@ An attack may be a session of many messages. The generator cuts it to the shorte
 
 An attack counts from when its server says that it is armed. With the old rule, of 2 s after the attack, nine variants that passed were not counted, because the attack had been sent 0.1 s late.
 
+The same files ran dnsmasq, over UDP, and memcached, whose `pending-key` takes two clients. On eight hosts their seven bugs took 152 to 730 ms, and no promise broke. gearmand has not been tried.
+
 ## What one signature does not cover
 
 One attack gets one signature. Some variants of three bugs have another site and another object. Those of Redis's `stale-name` and nginx's `keep-alive-header` are held for a signature of their own, and pass if that takes over a second. A guard answers `unchecked` to a few of Redis's `range-past-end`. The lab counts all of these as broken promises.
@@ -56,6 +58,7 @@ Now servers use ports below 4000 and get three tries, a run outlasts lost server
 ## Many builds
 
 `copies` makes many services from `depot`, and `deploy` runs the real `cordon upgrade`. My first scenario had 150 hosts and 60 builds of 5 MB. Every host fetched every build onto the one disk, and I stopped it at 18 GB, before it was ready. The lab now refuses a run that could fill half of the free disk.
+With 48 hosts and 24 builds of 2 MB on four busy cores, one run of `many-builds` kept the deadlines for 14 single outbreaks among deploys and rotations. The slowest deploy took 8.8 s. Of twenty outbreaks at once, seven were confirmed late, and the worst took 2.6 s.
 A host leaves out builds only when the fleet has more than its budget. So showing that saving on real processes takes many disks, or a smaller budget.
 
 ## What a larger fleet costs the lab
@@ -68,5 +71,6 @@ These are processor times of 0.3.0 on a busy machine, from one run each. The ros
 | Each machine derives every host's keys | 4.3 s | 49 s, and 190 MB |
 | One host's first six seconds | 34 ms | 164 ms, half of it in reading and hashing the roster |
 
+0.4.0 took 161 ms for a host of the larger fleet, so that cost stands. At 2,000 hosts on 8 cores it is 40 s of start-up, and the keys are 6 s.
 Checking a made-up history of 17 outbreaks took 6 s and 630 MB for 40,000 hosts, and 27 s and 2 GB for 500,000.
 With 1,200 hosts on four cores, the lab used 0.07 cores while its idle hosts used 1.4. Their start took 75 ms each, and left no work over.
