@@ -52,3 +52,22 @@ An operator's command would have spared it that, but needs a new roster format, 
 ## How it is checked
 
 `testing/models/preimages.pml` shows that a preimage says no more than a sealed beat, so that `lease.pml` covers it. The simulator's traitors overhear every preimage, and offer it with a later time or less progress.
+Three bugs are planted: `preimage-without-quorum`, `one-chain-for-all-levels` and `preimage-used-again`. The tests in the simulator's `spent_preimages.rs` catch each. We did not try whether random seeds do.
+The audit decodes no pulse, so it has nothing new to decode.
+
+`testing/bench/load/rolling.py` upgraded 216 hosts from the program of d7b9108c, half a datacenter at a time, with a new bug every 1.1 s. Every host that was left running stayed ready, and both programs' audits passed.
+The slowest enforced a bug after 1,063 ms, before any host ran the new program, and after 807 ms from then on.
+
+Besides the seeds of the tests, the simulator ran 1,500 seeds from 9,000,000,000 and 1,000 from 21,000,000,000, with four seats, at e362cf47. Seed 9000001038 failed, with an entry that took 1.2 s.
+A member's load of a build had been made to fail 130 ms before the timed outbreak, and it tried again only a second later. With the traitor, that left two members that could not replay. Gossip had no part in it, and it is not fixed.
+
+## A multi-signature was not built
+
+A lone signature still costs a host two checks. Only a scheme without nonces is safe on a machine whose memory may be restored, and those that we know of are slower or do not fit.
+
+| Scheme | Finding |
+|---|---|
+| BLS, by `blst` 0.3.17 | The check of 21 signers took 1.35 ms at best with short seals, and 1.5 ms with short keys, on a Xeon with IFMA. Today's takes 0.2 to 0.4 ms. [The first trial](certificates.md) found the same |
+| MuSig2 | Its check took 57 µs in an earlier experiment. But a signer that is restored between its two rounds signs again with the same nonces, which gives its key away |
+| MuSig-DN | Its nonces are deterministic, and each needs a zero-knowledge proof that is reported to take about a second. Not measured |
+| Arctic, which is stateless | Each member would hold a secret for each of the 30 million sets of ten other seats, and the result does not show who signed. Not measured |

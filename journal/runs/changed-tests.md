@@ -1051,6 +1051,9 @@ A second reader found these as strict about the state that the fleet ends in. Th
 | The lab's bad relays and traitors swallow and garble hashed pulses too. The simulator's adversary spends preimages, in random runs and in `EVERY_TACTIC`. The audit's `Link.ask` passes over the new kinds, as it does over pulses | They only add. Stricter, though they change the run of every random seed |
 | `a_trickle_of_old_vouchers_does_not_put_off_a_handover` failed on its seed 2 once the random stream had moved. In 10 of 60 seeds the draw nominates the silent traitor, and the handover waits 2.7 s for its replacement. The other 50 took 200 ms at most | The test now tries 12 seeds, and judges those whose nominees are correct, with the same limit. **Changed after it failed, and accepted.** It held a replacement to a limit that was meant for the vouchers. The limit is the same, and at least as many seeds are judged. No test has a trickle during a replacement |
 
+With the stream restored, b1194e51 again takes 980 ms on seed 26. Two heights of that run need a fourth round, the first with a leader. The code of 0.3.0, with the same stream, takes 687 ms at most there, and 789 at worst in the test's 48 runs.
+We did not find which change in between ended the miss, and made none for it. A signature that just misses one height of four rounds, and then gets another, could probably still take over 900 ms.
+
 ## Changes for the search in rounds
 
 | Change | Verdict |
