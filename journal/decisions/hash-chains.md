@@ -17,6 +17,9 @@ It cannot check less often. A lying parent could then say "nothing new" with for
 | Processor time, ms | 0.95 | 0.31 |
 | Wake-ups | 4.3 | 2.2 |
 
+**A lone signature was no cheaper in those runs.** It cost 4.5 ms and 19 datagrams before, and 4.0 ms and 23 after. With 150 hosts to a shared core, pulses were late in both, and [grafts multiplied every message](lateness-makes-no-work.md).
+That has since been changed, and not measured in the same way. In virtual time the median host now gets four datagrams, and checks 42 seals. A capture of 400 real hosts on the same cores still showed four to six copies of each certificate, probably because one late branch makes its neighbours wary.
+
 ## Options
 
 A *check* below is that of 21 seals, and a pulse's eleven are 0.55 of one. All but the first and the chosen row are reasoned.

@@ -34,6 +34,9 @@ Without any flood a lone signature would cost three datagrams and not four, but 
 
 **A certificate no longer waits for a full socket.** An ordinary host put off its timers, and with them the check of a certificate that it had read, for up to 32 turns of 64 datagrams. That check now ends the turn in which the certificate is read.
 
+**Junk can still overflow a member's main socket.** Nothing was built for that. A backlog of 100,000 reports is 9,000 datagrams at once for each member, and its socket holds an estimated 3,600.
+A larger buffer would only put a true candidate behind more junk. The kernel would have to sort doubted senders into a socket of their own.
+
 ## Shorter gaps in a burst were undone
 
 4a7e9a4e also spaced the first twelve certificates of a burst 120 ms apart, in place of 300. `thirty-bugs` then ran with 2,000 hosts on 32 idle EPYC cores, three times in turn with 0.3.0. Times are in ms.
