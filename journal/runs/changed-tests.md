@@ -1074,3 +1074,10 @@ We did not find which change in between ended the miss, and made none for it. A 
 | A real server's variants that have another first fault than the detector's are all unseen | As strict: those variants must still be stopped |
 | A run of ten machines or more goes on without one that fails, and still exits with 2. A machine fails after 90 s of silence, where it did after 60 | As strict, since such a run cannot pass. The longer silence is no promise's limit |
 | An example's trial times only a signature that its detector has submitted since the attack | Stricter |
+
+## Changes for workers and for random numbers
+
+| Change | Verdict |
+|---|---|
+| `no_imitated_call_lacks_a_comparison` exempts `__libc_start_main`, through which every case starts | Awaiting a second reader |
+| `answer_matches_a_random_number.py` expects a liar's numbers after a seed to be ignored, so that replay is `clean` where it had no verdict | Awaiting a second reader |

@@ -74,6 +74,8 @@ fn no_imitated_call_lacks_a_comparison() {
     });
     // The last is C++'s, and has only random results.
     functions.retain(|it| !it.starts_with("cordon_") && it != "random_device_value");
+    // Every case begins with this.
+    functions.retain(|it| it != "__libc_start_main");
     functions.retain(|it| !words.windows(2).any(|two| two[0] != "CALL" && two[1] == it));
     assert_eq!((calls, functions), Default::default());
 }

@@ -13,6 +13,8 @@ from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK, cordon, spawn, wait_for
 from rig.verdict import expect, fixed_bug
 
+PEM = b"-----BEGIN PRIVATE KEY----- " + b"MC4CAQAwBQYDK2VwBCIEIA" * 3
+BARE = bytes(range(101, 255, 5))
 MASTER = r"""
 #include <arpa/inet.h>
 #include <stdio.h>
@@ -58,10 +60,12 @@ int main(int count, char **words) {
     if (!getenv("MODE") || fstat(12, &status) || !S_ISFIFO(status.st_mode)) return 1;
     if (*words[1] == 'c') return serve(0), 0;
     if (*words[1] == 'b') {
-        char answer[32] = "";
+        char answer[256] = "";
         struct sockaddr_in address = {AF_INET, htons(atoi(words[1] + 1)), {htonl(INADDR_LOOPBACK)}};
         if (connect(back_end = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address)) return 1;
-        if (read(back_end, answer, 30) <= 0 || strncmp(answer, "ready", 5)) return 1;
+        if (read(back_end, answer, 250) <= 0 || strncmp(answer, "ready", 5)) return 1;
+        for (int at = 0; strchr(words[1], 'k') && at < sizeof KEY - 1; at++)
+            if ((answer[16 + at] ^ 1) != KEY[at]) return 1;
     }
     for (struct pollfd ports[] = {{10, POLLIN}, {11, POLLIN}}; poll(ports, 2, -1) > 0;)
         ports[0].revents ? close(accept(10, 0, 0)) : serve(accept(11, 0, 0));
@@ -69,16 +73,22 @@ int main(int count, char **words) {
 """
 
 
-def answer(peer):
+def answer(peer, key):
     with peer:
-        peer.sendall(b"ready swordfish")
+        peer.sendall(b"ready swordfish " + key)
         while peer.recv(1):
             peer.sendall(b"yes")
 
 
-def answer_all(listener):
+def answer_all(listener, key):
     while True:
-        threading.Thread(target=answer, args=[listener.accept()[0]], daemon=True).start()
+        threading.Thread(target=answer, args=[listener.accept()[0], key], daemon=True).start()
+
+
+def back_end(key):
+    listener = socket.create_server(("127.0.0.1", 0))
+    threading.Thread(target=answer_all, args=[listener, key], daemon=True).start()
+    return f"b{listener.getsockname()[1]}"
 
 
 def serves(process, request):
@@ -91,10 +101,11 @@ def serves(process, request):
             return False
 
 
-def service(name, manner):
+def service(name, manner, key):
     """Its settings are those that `watch` prints."""
     (folder := WORK / "services" / name).mkdir(parents=True)
-    cordon("cc", "-O1", "-w", "-o", folder / "worker", "worker.c")
+    disguised = "".join(f"\\{byte ^ 1:03o}" for byte in key)
+    cordon("cc", "-O1", "-w", f'-DKEY="{disguised}"', "-o", folder / "worker", "worker.c")
     watch = spawn("service", "watch", "--", WORK / "master", folder / "worker", manner)
     assert serves(watch, b"ada")
     settings = wait_for(lambda: re.search(r"(?s)command = .*MODE PASSWORD\n", watch.said()))[0]
@@ -117,7 +128,10 @@ def attack(fleet, folder, manner):
     wait_for(lambda: has(first, "detector"))
     assert serves(detector, b"ada") and serves(detector, b"bob")
     serves(detector, b"A" * 40)
-    wait_for(lambda: has(other, "signatures") or '"event":"unreproduced"' in first.said())
+    wait_for(lambda: has(other, "signatures") or f'"event":"unreproduced","service":"{folder.name}"' in first.said())
+    if manner.endswith("k"):
+        assert not has(other, "signatures"), "evidence that needs a private key is not reported"
+        return
     expect(has(other, "signatures"), f"the bug of {folder.name} is signed")
     expect(not serves(protected, b"B" * 50) and serves(protected, b"eve"), "a variant is stopped on another host")
 
@@ -127,10 +141,9 @@ def case():
     (WORK / "master.c").write_text(MASTER)
     (WORK / "worker.c").write_text(WORKER)
     cordon("cc", "-O1", "-w", "-o", "master", "master.c")
-    back_end = socket.create_server(("127.0.0.1", 0))
-    threading.Thread(target=answer_all, args=[back_end], daemon=True).start()
-    manners = {"client": "c", "listeners": "l", "back-end": f"b{back_end.getsockname()[1]}"}
-    folders = {service(name, manner): manner for name, manner in manners.items()}
+    manners = [("client", "c", b""), ("listeners", "l", b""), ("back-end", back_end(PEM), b"")]
+    manners += [(name, back_end(key) + "k", key) for name, key in (("pem", PEM), ("bare", BARE))]
+    folders = {service(name, manner, key): manner for name, manner, key in manners}
     fleet = LabFleet(services=list(folders))
     for folder, manner in folders.items():
         attack(fleet, folder, manner)

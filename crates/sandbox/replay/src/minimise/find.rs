@@ -79,6 +79,14 @@ impl Search<'_> {
                 found => Ok(found),
             };
         }
+        // A worker remembers what its back ends told it for earlier clients, and may end if their answers are out of step.
+        let count = self.draft.events.len();
+        if self.draft.has_start_up
+            && count <= BURST_EVENTS_MAX
+            && let Some(kept) = self.find_manner(Vec::from_iter(0..count))?
+        {
+            return Ok(Some(kept));
+        }
         let callers = recent.iter().filter(|it| it.is_client()).take(FEW_CLIENTS);
         match first_found(callers, |it| self.find_with_replies(*it))? {
             None => self.find_company(&recent, reach),
