@@ -9,6 +9,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 |---|---|
 | agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | agent-38, K40 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
+| agent-510 | [A host that lacks a build starts its first server unarmed, if it cannot fetch that](build-that-is-not-held.md) |
 | cc-7, cc-5 | [Stack arrays in coroutines lost their bounds](arrays-in-coroutines.md) |
 | cc-8 | [Five ordinary ways to execute a worker left it unarmed](executed-worker-is-unarmed.md) |
 | cc-34 | [Room for armed arrays tripped a server's own guard of depth](rooms-trip-a-stack-guard.md) |
@@ -89,6 +90,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
+| sandbox-510 | [An attack gets no signature if the sandbox's TLS client cannot finish the handshake](tls-that-the-sandbox-lacks.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | stress-9 | [A padded exploit that needs 0.35 s misses the deadline](slow-padded-exploit-is-late.md) |
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |

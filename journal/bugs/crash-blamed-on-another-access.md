@@ -1,6 +1,6 @@
 # A crash in a library was signed under an innocent function's name
 
-Fixed.
+Ids: none. Fixed.
 
 **Found by** a tester who planted the shapes of public advisories in small servers.
 

@@ -8,6 +8,7 @@ from plan import SERVICES
 # A bug with no rows breaks a statement of the manual that the page does not list.
 ROWS_OF = {
     "agent-37": "B4",
+    "agent-510": "S2",
     "cc-5": "S1",
     "cc-8": "S2",
     "cc-25": "",
@@ -99,6 +100,7 @@ ROWS_OF = {
     "sandbox-41": "D2 S1",
     "sandbox-43": "B4 D2",
     "sandbox-44": "S1",
+    "sandbox-510": "S7",
     "sidecar-2": "S1 S5 S12",
     "stress-9": "B7",
     "tools-17": "",
