@@ -147,6 +147,7 @@ ROWS_OF = {
     "undo-380": "S4",
     "verdict-382": "S11",
     "cc-382": "S1",
+    "cc-510": "S1 S2",
     "clients-380": "S7",
     "clients-382": "S7",
     "verdict-381": "S7",
