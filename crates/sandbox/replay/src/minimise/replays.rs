@@ -143,7 +143,9 @@ impl<'a> Replays<'a> {
 
     /// Says that about this many more trials will follow. A long search has its rewinders forked now.
     pub fn expect(&self, count: usize) {
-        if self.asked.fetch_add(count, Relaxed) + count > SHORT_SEARCH_TRIALS && self.may_share() {
+        if self.asked.fetch_add(count, Relaxed) + count > SHORT_SEARCH_TRIALS
+            && !self.is_cramped.load(Relaxed)
+        {
             let rewinders = || self.sandbox.rewinders(*HELPERS_MAX + 1);
             self.rewinders.get_or_init(|| self.trusts_rewinding().then(rewinders)?);
         }

@@ -1,5 +1,6 @@
 //! A server that was stopped as it waited for its first client, and the replays that are forked from it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::AsFd;
@@ -33,11 +34,14 @@ const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
 /// The most repetitions that a replay can ask for.
 const OTHER_WAYS_MAX: u64 = 8;
 
-static SHORTAGES: AtomicU64 = AtomicU64::new(0);
+thread_local! {
+    static SHORTAGES: Cell<u64> = const { Cell::new(0) };
+}
 
-/// How many replays have failed because of this host, as for want of threads or descriptors. All of them share those.
+/// How many of the calling thread's replays have failed because of this host, as for want of threads or descriptors.
+/// One verdict may rest on several replays, and does not show that.
 pub fn shortages() -> u64 {
-    SHORTAGES.load(Ordering::Relaxed)
+    SHORTAGES.get()
 }
 
 /// How a start-up is to differ from the usual one.
@@ -305,7 +309,7 @@ impl Snapshot {
                 let end = player::play(watch, transcript, ending, progress, outlook);
                 // The library of an older build does not say when the host refuses it a thread.
                 if !self.has_full_machine && watch.has_made_threads() {
-                    SHORTAGES.fetch_add(1, Ordering::Relaxed);
+                    SHORTAGES.set(shortages() + 1);
                 }
                 outlook.handshakes = watch.peers.handshakes;
                 watch.heard.plaintext |= outlook.handshakes.has_answer;
@@ -376,7 +380,7 @@ impl Snapshot {
         watch.known_folders = self.known_folders.clone();
         let outcome = self.begin(&mut watch).and_then(|()| supervise(&mut watch));
         if !outcome.as_ref().is_ok_and(|it| !matches!(it.stop, Some(Stop::Failed(_)))) {
-            SHORTAGES.fetch_add(1, Ordering::Relaxed);
+            SHORTAGES.set(shortages() + 1);
         }
         self.end(id)?;
         self.files.check().and(outcome)
