@@ -57,6 +57,18 @@ We also counted the runs of three original bytes that were left in all 112 piece
 
 From the attack until seven other hosts' servers were armed, the worst bug took 909 ms for Redis, 1,934 for OpenSSL, 589 for gearmand, 566 for memcached and 148 for dnsmasq. That was one run of release builds, with the whole fleet on the same four busy cores. **The target of 300 ms is not met there, and we had no idle cores.**
 
+### At 40,000 hosts, nginx got slower
+
+Milliseconds until the evidence was ready, on eight cores that the detector shared with 278 hosts. Each cell has the median and the worst of that server's bugs, for two seeds.
+
+| | 0.3.0 | e362cf47 |
+|---|---|---|
+| OpenSSL | 1,783 and 14,158; 1,471 and 9,182 | 492 and 1,174; 370 and 3,105 |
+| Redis | 456 and 1,412; 1,365 and 2,295 | 209 and 387; 195 and 405 |
+| nginx-tls | 180 and 839; 154 and 481 | **344 and 880; 445 and 532** |
+
+We see four causes, and did not measure them apart there. nginx's searches have 60% more replays, for the last step, the levelling and the check in ordinary forks. A replay now has a real handshake, which took it from 9.1 to 12.3 ms. That commit played a search's first 24 trials in ordinary forks, which is a third of nginx's; a search with many words now forks its rewinders at once. And a round waits for its slowest trial on those crowded cores. The next step is to put the small steps for text into the same rounds.
+
 ## What stands in the way
 
 - OpenSSL's worst variants need 500 to 600 trials of about 4 ms, and no part of a trial is over an eighth of it. On eight cores that is 300 ms by itself. In one search, a quarter of the trials followed merges that failed, as when two extensions get the same made-up type. To merge the rest again at once, and not try each anew, is the next step.
