@@ -1,6 +1,6 @@
 # A short read finds zeros, and gets no signature
 
-No witness or member confirms a server's read of up to 8 bytes outside its object. Every heap block, pool block and stack array has 8 zeros on each side, even in a dormant server. So such a read drops nobody and shows nothing.
+No witness or member confirms a server's read of up to 8 bytes outside its object. Every heap block, pool block and stack variable has 8 zeros on each side, even in a dormant server. So such a read drops nobody and shows nothing.
 
 ## The problem
 
@@ -19,8 +19,8 @@ Refusing the signature alone would have left the leak with no remedy at all.
 | Stored evidence | `Program::backs` still accepts them, for the audit, exports and hosts that fetch evidence. A signature of 0.3.0 stays in force until it is revoked |
 | Heap | One store of 8 zeros at each allocation. A slot always had 8 spare bytes, and its last 8 never belong to a block, so the margin before needs no store |
 | Pools | Two stores for each piece of an annex |
-| Stack | Two stores where the scope of an array starts, and up to 24 more bytes of frame, only if some access could leave the array |
-| Globals | Nothing. Their padding was zero already |
+| Stack | Two stores where the scope of a variable starts, and about 24 more bytes of frame, only if some access could leave the variable. A struct that is passed by value is copied first |
+| Globals | Those that an access could leave were padded with zeros already. Other writable ones get 8, for the sake of the global that follows |
 
 ## Options that were rejected
 
@@ -29,7 +29,7 @@ Refusing the signature alone would have left the leak with no remedy at all.
 - **Clear the margin when `realloc` shrinks a block.** The C library leaves those bytes, and programs read them unawares. A tolerated read would change. So a block that shrinks can still show bytes that its owner never wrote, as it could before it shrank.
 - **Apply the rule to harnesses.** A harness speaks for programs that have no margins, so its short read may leak, and its owner decides with `short_read_bytes`.
 
-A stack variable that holds no array has no margin. Every scalar whose address is taken would pay two stores, and nothing scans one.
+At first only variables that hold an array had margins, since nothing scans a scalar. A tester showed that this missed unions, whose type in LLVM is their widest member, and a reply's header that is sent with too great a length. The first global of a section can still follow one that the C library or the runtime defines.
 
 ## How far it takes K15
 
@@ -37,4 +37,4 @@ It closes the half of K15 that reads: a harmless read of up to 8 bytes can no lo
 
 ## Tests
 
-`a_short_read_finds_only_zeros` in `cordon-compiler`, of whose five cases four fail on 0.3.0, and `no_witness_or_member_vouches_for_a_short_read_but_its_old_signature_keeps_its_evidence` in `cordon-sandbox`.
+`a_short_read_finds_only_zeros` in `cordon-compiler`, whose cases for blocks, pools and arrays fail on 0.3.0, and `no_witness_or_member_vouches_for_a_short_read_but_its_old_signature_keeps_its_evidence` in `cordon-sandbox`.

@@ -142,6 +142,7 @@ private:
     void prepare(Function &function) {
         numberLabels(function);
         removeUnreachableBlocks(function);
+        giveParametersMargins(function);
         gatherAllocas(function);
         const Runtime runtime(module);
         for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {

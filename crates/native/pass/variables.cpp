@@ -356,10 +356,20 @@ Variables padGlobals(Module &module, Sites &sites, Unit &unit) {
             const uint64_t paddedBytes = cordon_padded_bytes(variable.bytes) + spaceAfter(*global);
             global = withPadding(*global, paddedBytes - variable.bytes);
             unit.addGlobal(*global, variable.bytes, paddedBytes, sites.publish(variable.site));
+        } else if (!global->isConstant() && !isHarness()) {
+            // No access can leave it, but a short read may come from before the global that follows it.
+            global = withPadding(*global, CORDON_SHORT_READ_BYTES);
         }
         if (global->isDSOLocal()) variables[global] = std::move(variable);
     }
     return variables;
+}
+
+void giveParametersMargins(Function &function) {
+    // A copy would turn a jump that passes the parameter on into a call.
+    auto isJump = [](const User *user) { return isa<CallInst>(user) && cast<CallInst>(user)->isTailCall(); };
+    auto passesOn = [&](const Argument &each) { return each.hasByValAttr() && any_of(each.users(), isJump); };
+    if (!isHarness() && none_of(function.args(), passesOn)) copyParameters(function);
 }
 
 void gatherAllocas(Function &function) {
@@ -408,9 +418,8 @@ void clearMargins(Function &function, Variables &padded) {
         auto *storage = dyn_cast<AllocaInst>(instruction);
         if (!storage || !storage->isStaticAlloca() || reachOf(*storage) == Reach::FixedOffsets) continue;
         Variable unlisted;
-        unlisted.hasElements = hasElements(storage->getAllocatedType()) || storage->isArrayAllocation();
         Variable &variable = padded.contains(storage) ? padded[storage] : unlisted;
-        if (!variable.hasElements) continue;
+        if (!variable.isPublished && marksTopOfStack(*storage)) continue;
         IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
         SmallVector<IntrinsicInst *> marks = scopeMarksOf(*storage);
         if (!variable.isPublished) {

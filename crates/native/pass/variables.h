@@ -38,6 +38,9 @@ bool hasTwin(const Variable &variable, const Variables &frame);
 
 Variables padGlobals(llvm::Module &module, Sites &sites, Unit &unit);
 
+// Copies each struct that is passed by value, and that an access could leave, to where it can have margins.
+void giveParametersMargins(llvm::Function &function);
+
 // Moves the allocas of a fixed size to the top of the function, so that splitting a block leaves them static.
 void gatherAllocas(llvm::Function &function);
 
@@ -45,8 +48,9 @@ void gatherAllocas(llvm::Function &function);
 // where the pointers that it inherits lead.
 Variables padFrame(llvm::Function &function, const Sites &sites, bool isResumable);
 
-// Keeps zeros on both sides of each array in the frame, so that a short read shows nothing of its neighbours or of earlier
-// calls. Those of `padded` that are published have room for that already. In a copy, this comes after the checks.
+// Keeps zeros on both sides of each variable that an access could leave, so that a short read shows nothing of its
+// neighbours or of earlier calls.
+// Those of `padded` that are published have room for that already. In a copy, this comes after the checks.
 void clearMargins(llvm::Function &function, Variables &padded);
 // The same for the arrays whose sizes are not constant, in a function that does not publish them.
 void clearSizedMargins(llvm::Function &function);

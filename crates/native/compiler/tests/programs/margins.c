@@ -69,6 +69,24 @@ APART static void fixed_arrays(void) {
     expect_margins(first, sizeof first), expect_margins(second, sizeof second), expect_margins((char *)&third, sizeof third);
 }
 
+struct record {
+    long numbers[5];
+};
+
+APART static void other_variables(struct record passed) {
+    union {
+        long number;
+        char text[8];
+    } either;
+    struct {
+        long first, second, third;
+    } header;
+    long scalar = number(1);
+    expect_margins((char *)&either, sizeof either), expect_margins((char *)&header, sizeof header);
+    expect_margins((char *)&scalar, sizeof scalar), expect_margins((char *)&passed, sizeof passed);
+}
+static void (*volatile with_record)(struct record) = other_variables;
+
 APART static void arrays_that_take_turns(void) {
     for (int turn = 0; turn < number(2); turn++) {
         {
@@ -90,4 +108,13 @@ CASE(arrays_on_the_stack) {
     probe_cover(soil), fixed_arrays();
     probe_cover(soil), arrays_that_take_turns();
     probe_cover(soil), sized_arrays();
+}
+
+CASE(other_variables_on_the_stack) { probe_cover(soil), with_record((struct record){{1}}); }
+
+CASE(a_global_after_one_that_is_never_lent) {
+    static volatile long secret = -1;
+    static char text[8] = "text";
+    secret = number(-1);
+    expect_margins(text, sizeof text);
 }
