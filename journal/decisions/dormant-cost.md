@@ -14,7 +14,7 @@ The machine was busy, and counts no instructions. So a tracer stepped through te
 | `--cordon-bare-pools` | 35,300 to 36,000 | 1,385 | | Has no pools | | |
 | That and `--cordon-few-resumes` | 32,600 | 1,264 | 8.3 times | 10,800 | 1,158 | 6.0 times |
 
-Sizes are of stripped programs. "Now" includes the margins for short reads, and the floors of the runtime.
+Sizes are of stripped programs. "Now" includes the floors of the runtime and the margins of blocks and arrays, but not yet those of other variables. By processor time, on a busy machine, it keeps 0.85 of nginx's speed and 0.93 of Redis's, where an earlier run gave 0.3.0 0.83 and 0.94. nginx with bare pools had 0.88 in that run. The last row was not timed.
 
 Of nginx's 11,400 extra instructions, 7,500 are stand-ins and their annexes, about 2,700 are entry tests, resume points and origins, and the rest is the allocator and the stand-ins for reads and waits. In Redis the allocator costs as much as the C library's, and half of the rest is the stand-ins for reads and waits, and the hook.
 

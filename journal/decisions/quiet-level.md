@@ -1,6 +1,6 @@
 # A quiet level for armed servers
 
-With `--cordon-quiet`, an armed server runs plain code until a thread nears a signed bug, and only then checks and logs. Where traffic avoids the bug, it keeps nearly its dormant speed. The option is off, because the first attack then meets a server with no undo log.
+With `--cordon-quiet`, an armed server runs plain code until a thread nears a signed bug, and only then checks and logs. Where traffic avoids the bug, nginx then keeps 0.81 of its plain speed in place of 0.47, and Redis 0.85 in place of 0.59. The option is off, because the first attack then meets a server with no undo log.
 
 ## The problem
 
@@ -25,19 +25,56 @@ There are two rules for what is near.
 - **Callers,** which is `--cordon-quiet`: every function with a named site, variable or origin, and all that reach it by direct calls.
 - **Sites,** which is `--cordon-quiet=sites`: only a function with a named variable. One with a named site runs checked with no log, and a named origin raises the level just before it allocates.
 
-Figures follow in the next change to this entry.
+## Speed
+
+These are shares of the plain build's speed, by processor time for each request, with one signature. Each is the median of five rounds on two shared cores, at a load of 70 to 170 on 32. Single rounds differ by up to 0.05 for nginx and 0.2 for Redis, so small differences prove nothing. The command was `cordon-server-bench --setups plain,dormant,planted --rivals CALLERS,SITES --rounds 5 --seconds 0.6`.
+
+| Signature | Usual build | Callers | Sites |
+|---|---|---|---|
+| nginx, dormant | 0.85 | 0.86 | 0.87 |
+| `forwarded-separators` | 0.47 | **0.81** | **0.80** |
+| `long-entity-tag` | 0.48 | 0.48 | **0.80** |
+| `long-password` | 0.47 | 0.47 | **0.80** |
+| `long-redirect` | 0.47 | 0.49 | **0.77** |
+| `keep-alive-header` | 0.42 | 0.39 | 0.40 |
+| Redis, dormant | 0.93 | 0.91 | 0.90 |
+| `long-float` | 0.59 | **0.85** | **0.86** |
+| `long-transaction` | 0.58 | 0.56 | **0.87** |
+| `deleted-consumer` | 0.53 | 0.52 | **0.78** |
+| `range-past-end` | 0.55 | 0.51 | 0.54 |
+| `stale-name` | 0.52 | 0.48 | 0.52 |
+
+Bold figures are those of a server that stayed quiet: two of the ten bugs under the rule for callers, and seven under that for sites. The aim was to come within 0.03 of dormant, and most are 0.05 to 0.08 short. A quiet server still records its input and takes the armed allocator's path, and we did not measure those apart. Its peak memory is an armed server's, 66 MB for nginx and 47 MB for Redis. The load swamped the p99. We did not measure drawn names, the 32 signatures, HAProxy, PostgreSQL or PHP.
+
+An earlier rule for sites raised the level on entering any function with a named site or origin. It left nginx alert for `long-password` and `long-redirect`, whose code is inlined into handlers that every request runs. It is in the history, before "Add the rival rule for sites".
+
+## The first attack
+
+`examples/run first-hit` sent each variant to a fresh server of each build. Each cell has the variants that were stopped, those that ran on, and the processes that ended. Both builds pass the same few variants, within one, since the generators also give harmless inputs.
+
+| Bugs | Variants | Usual build, in two runs | Callers | Sites |
+|---|---|---|---|---|
+| nginx's five | 100 | 98, 51, 0 | 98, 68, 0 | 98, 98, 0 |
+| Redis's five | 120 | 111, 15, 1 and 113, 7, 10 | 112, 15, 0 | 113, 32, 3 |
+| Four on Redis's busy paths | 72 | 72, 18, 4 and 72, 19, 5 | 72, 19, 5 | 72, 43, **29** |
+| Variants that met a quiet server | 292 | 0 | 80 | 200 |
+
+Under the rule for callers, no variant that met a quiet server ended it, and no other client lost a request to one. Its five ends were for the array in the parser, where it is always alert, as the usual build's were. But all 20 attacks on a quiet nginx ran on, of which the usual build undid 17. The rule for sites ends Redis far more often.
+
+The usual build's ends among Redis's five were all for `stale-name`. They were 0 of 24 in three earlier runs, and 1 and 10 in these, at a load of several hundred. We did not find the cause.
 
 ## What we got wrong
 
 - **The test of the gate went in before the checks.** They then no longer saw that a function such as `sdsfree` only frees its block, and a use after free ended Redis in 9 of 24 trials, though it was alert throughout. The trial of first attacks found it. The experiment's prototype had an unexplained fault of its own, which we did not track down.
 - **Threads stayed near for ever.** Until the first wait every function counted as near, and Redis's background threads never wait for events. So Redis was quiet only if it had been armed after they started.
+- **A thread could trust its gate while another was still working the gates out,** and so stay near. The test of idle threads failed in about one run of four.
 - **The trial's first version missed the point.** Its attacker's new connection could itself raise the level. Now every client connects first.
 - **Gates in unoptimised code** enlarged its frames enough to exhaust the stack of a deep recursion. Such files get none.
 
 ## What stands in the way of turning it on
 
 1. **A proof that no first attack ends a process.** A call through a pointer in the middle of a request raises the level too late for the checkpoint at the read. Clang's types for control-flow integrity could carry nearness through such calls, and stop only at an event loop and at a hook, where a checkpoint begins anyway. That should keep Redis's gain, and would probably leave nginx none.
-2. **Gates cost an alert server a little,** and make the program 4 to 6% larger.
+2. **Gates cost an alert server up to 0.04,** and make the program 4 to 6% larger.
 3. **`cordon status` cannot yet name the signature that keeps a server alert.**
 
 ## A patched server

@@ -9,8 +9,8 @@ const SWITCHES: [(&str, (&str, &str)); 6] = [
     // `pass/endings.h` says why these two are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
-    // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then has nearly
-    // its dormant speed, and not half. This is off because the first attack finds no undo log: it often runs on
+    // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then keeps over 0.8
+    // of its plain speed, and not about half. This is off because the first attack finds no undo log: it often runs on
     // harmlessly and is answered, and nothing proves that it ends no process. Turn it on where losing half of a tier's
     // capacity is the greater risk. See `journal/decisions/quiet-level.md`.
     ("-fcordon-quiet", ("CORDON_QUIET", "callers")),
