@@ -50,7 +50,7 @@ An earlier rule for sites raised the level on entering any function with a named
 
 ## The first attack
 
-`examples/run first-hit` sent each variant to a fresh server of each build. Each cell has the variants that were stopped, those that ran on, and the processes that ended. Both builds pass the same few variants, within one, since the generators also give harmless inputs.
+`examples/run first-hit` sent each variant to a fresh server of each build. Each cell has the variants that were stopped, those that ran on, and the processes that ended. Each build leaves about as many unstopped. The generators also give harmless inputs, which this trial does not filter out.
 
 | Bugs | Variants | Usual build, in two runs | Callers | Sites |
 |---|---|---|---|---|
