@@ -115,6 +115,6 @@ CASE(other_variables_on_the_stack) { probe_cover(soil), with_record((struct reco
 CASE(a_global_after_one_that_is_never_lent) {
     static volatile long secret = -1;
     static char text[8] = "text";
-    secret = number(-1);
+    secret = number(secret);
     expect_margins(text, sizeof text);
 }
