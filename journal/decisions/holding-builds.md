@@ -19,6 +19,9 @@ A server needs the signatures, its build's identity and the tolerated faults. A 
 The host knows nothing of the file's layout. It shows the shell the chunks so far each time they have doubled, until the shell says that it has the head.
 Downloads take turns: proposed builds, the heads of the host's own services, the rest of those, its share as a witness, and then all others. Four run at a time, or sixteen for heads. One that has had no chunk for 2 s takes no place, so a build that nobody has holds up no other.
 
+At first a host fetched a head only once a server asked for it. A tester found that the first server of a service that the host did not hold then served signed attacks, if the host was cut off or its agent was down. 0.3.0 armed it. So every host now fetches every live head, keeps it in the code cache and saves the service's table.
+Doing that only for services with a signature would have had the whole fleet fetch during an outbreak. The price is that a head and its list of chunks' hashes, about 100 KB for a small server and megabytes for a large one, do go to every host.
+
 ## Witnesses
 
 | Option | Verdict |

@@ -163,6 +163,8 @@ pub const MODULE_DOWNLOADS_MAX: usize = 4;
 pub const MODULE_BYTES_PER_DOWNLOAD: u32 = 64 << 20;
 /// It fetches this many heads at once, since those are short, and servers wait for them.
 pub const MODULE_HEAD_DOWNLOADS_MAX: usize = 16;
+/// A host that needs only a module's head waits this much longer for the witnesses before it asks the members.
+pub const MODULE_HEAD_WAIT: Time = Time::from_secs(30);
 /// A download that has had no chunk for this long does not count among those.
 pub const MODULE_STALLED_AFTER: Time = Time::from_secs(2);
 /// How many of a service's witnesses a host asks for its modules, unless every host is one.

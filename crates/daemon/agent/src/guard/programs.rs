@@ -1,7 +1,7 @@
 //! The modules on this host's disk, and the programs that have been loaded from them.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
@@ -19,10 +19,14 @@ use cordon_sandbox::{Elsewhere, Program};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::files::config::Config;
-use crate::files::replace::create;
+use crate::files::hashed;
+use crate::files::replace::{create, replace_file};
 use crate::files::setup::module_path;
 use crate::guard::retired_sites::RetiredSites;
 use crate::locks::{lock_mutex, read_lock, write_lock};
+
+/// The code cache's folder for the heads of modules that the host lacks.
+const HEADS: &str = "heads";
 
 /// Says whether the log lets the servers of a module go on after a fault.
 pub(crate) type Lifts = Arc<dyn Fn(Digest, BugName) -> bool + Send + Sync>;
@@ -33,7 +37,7 @@ pub(crate) struct Programs {
     code_cache: PathBuf,
     /// Each loaded program, and its module's open file, from which peers are served.
     loaded: RwLock<BTreeMap<Digest, (Arc<Program>, File)>>,
-    /// The heads of modules that are being fetched. They can arm servers, and have no files to run.
+    /// The heads of modules that the host lacks. They can arm servers, and have no files to run.
     heads: RwLock<BTreeMap<Digest, Arc<Bundle>>>,
     /// Fetched modules that could not be saved. They run from memory until they can be.
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
@@ -80,14 +84,38 @@ impl Programs {
     /// Carries out [`cordon_host::Action::LoadHead`], and returns whether the chunks were enough.
     pub fn load_head(&self, module: &Module, chunks: &[Bytes], services: &Services) -> bool {
         // The head is copied, so that it does not keep the rest in memory.
-        let head = Bundle::head(chunks.concat().into());
-        let head = head.and_then(|it| Bundle::open(Bytes::copy_from_slice(&it)));
+        let Ok(bytes) = Bundle::head(chunks.concat().into()) else { return false };
+        let bytes = Bytes::copy_from_slice(&bytes);
+        let head = Bundle::open(bytes.clone());
         let Some(head) = head.ok().filter(|it| it.name() == module.name) else { return false };
-        let mut heads = write_lock(&self.heads);
-        heads.insert(module.digest, Arc::new(head));
-        let is_live = |digest| services.live().any(|it| it.1.module.digest == digest);
-        heads.retain(|&digest, _| is_live(digest) && self.get(digest).is_none());
+        write_lock(&self.heads).insert(module.digest, Arc::new(head));
+        // Without the file, the next agent fetches the head again.
+        let path = self.head_path(module.digest);
+        _ = fs::create_dir_all(self.code_cache.join(HEADS))
+            .and_then(|()| replace_file(&path, &hashed::to_bytes(&bytes), 0o600, false));
+        let live = BTreeSet::from_iter(services.live().map(|it| it.1.module.digest));
+        let is_spent =
+            |digest: &Digest, _: &mut _| !live.contains(digest) || self.get(*digest).is_some();
+        let spent = Vec::from_iter(write_lock(&self.heads).extract_if(.., is_spent));
+        spent.iter().for_each(|(digest, _)| _ = fs::remove_file(self.head_path(*digest)));
         true
+    }
+
+    /// Loads a head that an earlier agent has fetched, and returns whether there is one.
+    pub fn recall_head(&self, module: &Module) -> bool {
+        let bytes = hashed::read(&self.head_path(module.digest), MODULE_BYTES_MAX.into());
+        let Some(head) = bytes.and_then(|it| Bundle::open(it).ok()) else { return false };
+        write_lock(&self.heads).insert(module.digest, Arc::new(head));
+        true
+    }
+
+    /// A head cannot be checked against its digest by itself, so it is kept in the folder that the host trusts.
+    fn head_path(&self, digest: Digest) -> PathBuf {
+        self.code_cache.join(HEADS).join(digest.to_string())
+    }
+
+    pub fn has_heads(&self) -> bool {
+        !read_lock(&self.heads).is_empty()
     }
 
     /// Whether the service still has a build for the retired engine, and so is not protected.
@@ -246,7 +274,9 @@ impl Programs {
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
         loaded.insert(module.digest, (kept, file));
         drop(loaded);
-        write_lock(&self.heads).remove(&module.digest);
+        if write_lock(&self.heads).remove(&module.digest).is_some() {
+            _ = fs::remove_file(self.head_path(module.digest));
+        }
         Ok(())
     }
 

@@ -84,6 +84,7 @@ pub(super) async fn follow<F: Future<Output = ()>>(
 fn may_run_a_server(agent: &Agent) -> bool {
     let is_server = |name: &str| agent.program(name).is_some_and(|it| it.takes_transcripts());
     agent.servers.has_seen_one.load(SeqCst)
+        || agent.programs.has_heads()
         || agent.guard.services().iter().any(|(name, _)| is_server(name))
 }
 
@@ -240,10 +241,12 @@ pub(super) fn awaits_log(agent: &Agent, service: &str) -> bool {
         && lock_mutex(&agent.servers.saved).get(service).is_some_and(is_plain)
 }
 
-/// The services that have a native build here, or had one.
+/// The services that have the head of a native build here, or had one.
 fn services_to_save(agent: &Agent) -> BTreeSet<String> {
     let mut names: BTreeSet<_> = lock_mutex(&agent.servers.saved).keys().cloned().collect();
-    let is_native = |name: &&str| agent.program(name).is_some_and(|it| it.native().is_some());
+    let is_native = |name: &&str| {
+        agent.guard.active_build(name).is_some_and(|it| agent.programs.head(it.module).is_some())
+    };
     names.extend(
         agent.guard.services().iter().map(|(name, _)| name).filter(is_native).map(Into::into),
     );

@@ -106,7 +106,8 @@ pub enum Input {
     },
     /// The file of a loaded module has been found to be damaged.
     Damaged(Digest),
-    /// Answers [`Action::LoadHead`], if the chunks had all of the head.
+    /// Answers [`Action::LoadHead`], if the chunks had all of the head. It also comes before an [`Input::Module`]
+    /// for a module of which the disk has only the head.
     Head(Digest),
     /// A server or a caller on this host uses this service, so the host must hold its builds from now on.
     Used(String),

@@ -89,6 +89,12 @@ fn a_new_build_reaches_its_holders_and_a_host_that_comes_to_use_it_and_no_other(
         world.holders == holders && world.hosts.values().all(|it| it.not_ready_because().is_none())
     );
 
+    let has_head = |it: &World| {
+        it.hosts.keys().all(|host| it.heads.contains(host) || it.holders.contains(host))
+    };
+    assert!(world.wait(ms(5000), has_head) < ms(5000), "a server on any host must be armed");
+    assert_eq!(world.holders, holders);
+
     let user = chain.fleet().hosts().find(|it| !holders.contains(it)).unwrap();
     world.step(user, Input::Used("new".into()));
     assert_eq!(world.hosts[&user].not_ready_because(), Some(cordon_host::NotReady::NoModule));

@@ -1,7 +1,8 @@
 //! Gets the modules that this host needs as soon as the log names them, long before an outbreak.
 //!
 //! It loads every live module that its disk has. It fetches those that it [needs](Need), a few at a time. Its own
-//! services come first, and of those the start of each file, which is all that arming a server takes.
+//! services come first, and of those the start of each file, which is all that arming a server takes. Of every
+//! other module it fetches only that head, so that a service's first server is armed even if the host is then cut off.
 //!
 //! This is the one owner of which modules are loaded: the shell loads and unloads only when it is told
 //! to. A module is never unloaded while it is being loaded, so the two cannot cross.
@@ -48,6 +49,8 @@ enum Turn {
     /// A server of this host may be waiting to be armed.
     OwnHead,
     Own,
+    /// The host needs no more of it than the head.
+    Head,
     Witness,
     Other,
 }
@@ -60,12 +63,13 @@ impl Wanted {
             Some(Need::Own) => Some(if self.has_head { Turn::Own } else { Turn::OwnHead }),
             Some(Need::Witness) => Some(Turn::Witness),
             Some(Need::Seat) => Some(Turn::Other),
-            None => self.is_asked_for.then_some(Turn::Other),
+            None if self.is_asked_for => Some(Turn::Other),
+            None => (!self.has_head).then_some(Turn::Head),
         }
     }
 
     fn show_head(&mut self, needs: &Needs, out: &mut Vec<Action>) {
-        if self.turn(needs) == Some(Turn::OwnHead)
+        if matches!(self.turn(needs), Some(Turn::OwnHead | Turn::Head))
             && let Some(chunks) = self.relay.as_mut().and_then(Relay::longer_prefix)
         {
             out.push(Action::LoadHead { module: self.module.clone(), chunks });
@@ -89,7 +93,7 @@ pub(crate) struct Modules {
     /// The loads that the shell has yet to answer, marked in the same way.
     loading: BTreeMap<Digest, bool>,
     wanted: BTreeMap<Digest, Wanted>,
-    /// The live modules that are not on the disk, and that this host does not need.
+    /// The live modules that are not on the disk, and of which this host has the head and needs no more.
     absent: BTreeMap<Digest, Module>,
     needs: Needs,
     /// The downloads whose turn it is. It is `None` if they must be chosen again at once.
@@ -306,7 +310,11 @@ impl Modules {
     }
 
     pub fn on_head(&mut self, digest: Digest) {
-        self.wanted.entry(digest).and_modify(|it| it.has_head = true);
+        let Some(wanted) = self.wanted.get_mut(&digest) else { return };
+        wanted.has_head = true;
+        if wanted.stage == Stage::Fetching && wanted.turn(&self.needs).is_none() {
+            self.absent.extend(self.wanted.remove(&digest).map(|it| (digest, it.module)));
+        }
         self.running = None;
     }
 
@@ -394,7 +402,9 @@ impl Modules {
         let running = self.choose_downloads(cx.now);
         for digest in &running {
             let Some(wanted) = self.wanted.get_mut(digest) else { continue };
+            let is_urgent = wanted.turn(&self.needs) != Some(Turn::Head);
             let Some(relay) = &mut wanted.relay else { continue };
+            relay.is_urgent = is_urgent;
             relay.on_tick(cx, wanted.proposed.map(|(host, _)| host), neighbours, rng, out);
             wanted.show_head(&self.needs, out);
         }
@@ -418,12 +428,13 @@ impl Modules {
                 Turn::Proposed => usize::MAX,
                 Turn::OwnHead => MODULE_HEAD_DOWNLOADS_MAX,
                 Turn::Own => MODULE_DOWNLOADS_MAX,
-                Turn::Witness | Turn::Other if awaits_own => 0,
+                Turn::Head | Turn::Witness | Turn::Other if awaits_own => 0,
+                Turn::Head => MODULE_HEAD_DOWNLOADS_MAX,
                 Turn::Witness | Turn::Other => MODULE_DOWNLOADS_MAX.saturating_sub(unsaved),
             };
             let runs = is_stalled || taken < places;
             let size = match turn {
-                Turn::OwnHead => 1,
+                Turn::OwnHead | Turn::Head => 1,
                 _ => self.wanted[&digest].module.bytes.div_ceil(MODULE_BYTES_PER_DOWNLOAD).max(1),
             };
             taken += size as usize * usize::from(runs && !is_stalled);

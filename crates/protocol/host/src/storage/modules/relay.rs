@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use crate::interface::{Action, Message, transfer};
 use crate::limits::{
     MODULE_CREDIT_PER_CHUNK, MODULE_EXTENT_EVERY, MODULE_EXTENT_LASTS, MODULE_FLEET_BYTES_PER_US,
-    MODULE_STALLED_AFTER, MODULE_WAIT_MAX, MODULE_WITNESSES_ASKED,
+    MODULE_HEAD_WAIT, MODULE_STALLED_AFTER, MODULE_WAIT_MAX, MODULE_WITNESSES_ASKED,
 };
 
 pub(super) struct Relay {
@@ -34,6 +34,8 @@ pub(super) struct Relay {
     pub progressed: Option<Time>,
     /// When the download first had its turn.
     began: Option<Time>,
+    /// Whether more than the head is needed. Every host fetches each head, which the members alone could not serve.
+    pub is_urgent: bool,
     witnesses: Witnesses,
     /// The witnesses that it asks besides the neighbours.
     further_sources: Vec<HostId>,
@@ -59,6 +61,7 @@ impl Relay {
             told: 0,
             progressed: None,
             began: None,
+            is_urgent: true,
             witnesses,
             further_sources,
             shown: 0,
@@ -147,6 +150,7 @@ impl Relay {
             Some(_) => cx.now + MODULE_EXTENT_LASTS,
             None => cx.now + wait_for_neighbours(cx, module, rng),
         });
+        let members_from = members_from + MODULE_HEAD_WAIT * u32::from(!self.is_urgent);
         let mut sources = Vec::new();
         // Perhaps no member has a proposed module, so they must not use up the proposer's turns.
         if members_from <= cx.now && (proposer.is_none() || rng.random()) {
@@ -175,6 +179,11 @@ impl Relay {
         others.shuffle(rng);
         sources.extend(others);
         sources.sort_by_key(|&(_, extent)| extent == u32::MAX);
+        if !self.is_urgent {
+            // The whole module could otherwise arrive while one chunk of its head is late.
+            let reach = 2 * self.download.extent() + 1;
+            sources.iter_mut().for_each(|it| it.1 = it.1.min(reach));
+        }
         let digest = module.digest;
         for (source, part) in self.download.advance(cx.now, &sources) {
             out.push(Action::send([source], Message::want_part(digest, part)));

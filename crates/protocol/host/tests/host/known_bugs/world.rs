@@ -132,6 +132,8 @@ pub struct World {
     /// The file of a module that only `holders` have, and the bytes of it that each host has sent.
     pub file: Option<(Bytes, Vec<Digest>)>,
     pub holders: BTreeSet<HostId>,
+    /// The hosts that have been shown its first chunk, which counts as its head.
+    pub heads: BTreeSet<HostId>,
     pub module_bytes: BTreeMap<HostId, usize>,
     /// These members get no candidate but as a proof.
     pub miss_candidates: BTreeSet<HostId>,
@@ -195,6 +197,7 @@ impl World {
             module_reads: 0,
             file: None,
             holders: BTreeSet::new(),
+            heads: BTreeSet::new(),
             module_bytes: BTreeMap::new(),
             miss_candidates: BTreeSet::new(),
             loses_ballots: false,
@@ -451,6 +454,10 @@ impl World {
                 Action::Sync => self.post(me, ms(4), Input::Synced),
                 Action::MakeTermKey(epoch) => {
                     self.post(me, ms(4), Input::TermKey { epoch, key: key("term", me, epoch.0) })
+                }
+                Action::LoadHead { module, .. } => {
+                    self.heads.insert(me);
+                    self.post(me, Time::ZERO, Input::Head(module.digest))
                 }
                 Action::LoadModule { module: Module { digest, .. }, fetched, .. } => {
                     self.holders.extend(fetched.map(|_| me));
