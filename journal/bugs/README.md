@@ -9,7 +9,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 |---|---|
 | agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | agent-38, K40 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
-| agent-510 | [A host that lacks a build starts its first server unarmed, if it cannot fetch that](build-that-is-not-held.md) |
 | cc-7, cc-5 | [Stack arrays in coroutines lost their bounds](arrays-in-coroutines.md) |
 | cc-8 | [Five ordinary ways to execute a worker left it unarmed](executed-worker-is-unarmed.md) |
 | cc-34 | [Room for armed arrays tripped a server's own guard of depth](rooms-trip-a-stack-guard.md) |
@@ -179,6 +178,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](offer-dropped-on-reload.md) |
+| agent-510 | [A host that lacks a build starts its first server unarmed, if it cannot fetch that](build-that-is-not-held.md) |
 | cc-1 | [A server whose sockets a library read was never armed while it ran](library-event-loop.md) |
 | cc-2 | [A program's own `operator delete` got legitimate requests signed](own-operator-delete.md) |
 | cc-3, cc-17, cc-15, cc-21 | [Calls that fill a buffer took effect before they were judged](input-judged-too-late.md) |

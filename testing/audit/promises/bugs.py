@@ -8,7 +8,6 @@ from plan import SERVICES
 # A bug with no rows breaks a statement of the manual that the page does not list.
 ROWS_OF = {
     "agent-37": "B4",
-    "agent-510": "S2",
     "cc-5": "S1",
     "cc-8": "S2",
     "cc-25": "",

@@ -2,7 +2,7 @@
 
 Trigger: the host is cut off, or its agent is down. Its log has the service's signature.
 Control: a server of a service that it holds is armed in both cases, and so is any server while the host is connected.
-Expected failure: the signed attack is served.
+Before the fix: the signed attack is served.
 It runs alone because the builds must take over 384 MB, and the fleet must have far more hosts than witnesses.
 """
 
@@ -14,7 +14,7 @@ from rig.host import Host
 from rig.network import cut
 from rig.program import WORK, cordon, each, wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = "__attribute__((noinline)) static void do_NAME(char *s) { sink = strlen(strcpy(malloc(16), s)); }"
 ATTACK = b"NAME " + b"x" * 18
@@ -48,7 +48,7 @@ def joined_host(fleet):
     return host
 
 
-@open_bug("agent-510", alone=True, needs=["nftables"])
+@fixed_bug("agent-510", alone=True, needs=["nftables"])
 def case():
     small, large = services()
     fleet = LabFleet(hosts=44, committee=1, services=small + large)
