@@ -56,6 +56,8 @@ Fetching only for the coming draw was not built. It would move 22 GB to 42 hosts
 
 A file is deleted ten minutes after nothing names it: no live build, kept detection, unordered signature or copy of evidence that is under way. A build with a signature stays on every host that is eligible, has ordered anything, or is a replica of its evidence. So it has at least the copies that its evidence has. A host that is not current deletes nothing, and a module of 0.1.0 always stays.
 
+Eight real hosts with five builds, of which one had a signature, kept just that and the live one after 14 minutes, and the audit verified. A rollback to a deleted build then reached the log although no host had its file. A member remembers for its term which modules it has vetted, and voted at once. It now keeps those files until its term ends.
+
 ## Starting sandboxes during the search
 
 A detector that begins to make evidence sends `Standby` to its first wave of witnesses and its aggregators. They start that sandbox if it is cold, and keep it for 30 s.

@@ -26,6 +26,11 @@ impl Member {
         self.awaiting_module.retain(|waiting| waiting.0 != digest);
     }
 
+    /// The modules that this member would vote to enrol without another look at its disk.
+    pub fn known_modules(&self) -> impl Iterator<Item = Digest> {
+        self.modules.iter().copied()
+    }
+
     /// Adds `entry` to the pool if `proof` is valid.
     pub(super) fn check(
         &mut self,

@@ -43,6 +43,8 @@ impl Host {
             }
         }
         let named = builds.into_iter().filter_map(|it| Some(services.build(it)?.module.digest));
-        Some(named.chain(self.storage.modules.in_use()).collect())
+        // A vote to enrol a module again promises that this member can serve it.
+        let promised = self.membership.member().into_iter().flat_map(|it| it.known_modules());
+        Some(named.chain(promised).chain(self.storage.modules.in_use()).collect())
     }
 }

@@ -190,3 +190,18 @@ fn a_module_whose_file_is_damaged_is_unloaded_and_fetched_again() {
     let asks = |it: &Action| matches!(it, Action::Send { message: Message::WantModule { .. }, .. });
     assert!(step(&mut host, Time::ZERO, Input::Tick).iter().any(asks));
 }
+
+/// It would vote for a rollback to that module at once, and no host could then fetch it.
+#[test]
+fn a_member_keeps_a_retired_module_that_it_has_vetted_in_this_term() {
+    let (mut host, mut now) = seated(genesis_chain(), members::<1>()[0]);
+    attest(&mut host, &mut now);
+    let module = module_of(b"a module");
+    let message = Message::Submit(command(host.chain(), Command::Enrol(module.clone())));
+    step(&mut host, now, Input::Message { from: HostId::of_operator(0), message });
+    step(&mut host, now, Input::Module { digest: module.digest, loaded: true });
+    obey(&mut host, now, Command::Enrol(module.clone()));
+    let actions = obey(&mut host, now, Command::Retire { service: module.name.clone() });
+    assert!(actions.iter().any(|it| matches!(it, Action::UnloadModule(_))));
+    assert!(host.modules_to_keep().unwrap().contains(&module.digest));
+}
