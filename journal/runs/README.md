@@ -62,3 +62,4 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md): deadlines at 2,000 hosts, and a protected server's speed, against 0.2.0.
 - [Testing after 53bc130f](testing-after-53bc130f.md): what independent tests found, and their leads.
 - [Testing after 97854cde](testing-after-97854cde.md): the same, and the check of every promise at a48450c7.
+- [Testing after 0.3.0](testing-after-0.3.0.md): twelve finds in the new mechanisms and around them, a mixed fleet under faults, and three parts of the check of the promises.

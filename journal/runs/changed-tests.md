@@ -990,7 +990,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | Change | Verdict |
 |---|---|
 | `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | As strict. `detectors_come_first_then_slow_starters_and_then_the_last_used` has the rule, though no test now takes a slow server through both halves |
-| That test's server spun for 2 billion checked turns, which passed start-up's limit of 60 s of processor time on crowded cores. It now spins for 100 million, and the test expects 15 ms. The threshold of 200 ms is tested in `budget.rs` | Awaits a second reader |
+| That test's server spun for 2 billion checked turns, which passed start-up's limit of 60 s of processor time on crowded cores. It now spins for 100 million, and the test expects 15 ms. The threshold of 200 ms is tested in `budget.rs` | **Changed after it failed, and accepted.** The limit that it met was not its subject. It still shows that start-up is measured, though more coarsely |
 | `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | As strict in what they expect. **Looser in their controls:** neither now shows that the host refuses the first input, so both would pass if it stopped refusing |
 | `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | As strict |
 ## Changes to containment's tests after 0.3.0
@@ -1040,6 +1040,10 @@ A second reader found these as strict about the state that the fleet ends in. Th
 | The expected failures of verdict-371, verdict-421, undo-405, undo-450, undo-451, tools-422 and tools-470 must now pass | Stricter |
 | `formats.rs` checks every release's list of formats | Stricter |
 | `confinement.rs`, the containment's `rig.rs` and the sidecar's `rig.rs` follow new names and files | As strict |
+| `a_crash_in_an_unchecked_library_is_not_blamed...` expects a crash in an exempt function to have that function's name, where it had none | As strict |
+| `crashes_are_invisible.py` and `eviction_ends_the_worker.py` have more ways to crash and to use a closed descriptor | Stricter |
+| `margins.c`, `holding.rs` and `worker_replayed_alone.py` check more, and agent-510's expected failure must now pass | Stricter |
+| `many-builds.toml` has 48 hosts and 48 MB of builds, for 150 and 360 MB | **Lighter,** to fit a disk. No scenario has a host that holds only a share of the builds |
 | The audit's page counts a row with an open bug as broken, and `bugs.py` gives five more bugs their rows | Stricter |
 
 ## Changes with hashed pulses and the calm flood
@@ -1079,5 +1083,5 @@ We did not find which change in between ended the miss, and made none for it. A 
 
 | Change | Verdict |
 |---|---|
-| `no_imitated_call_lacks_a_comparison` exempts `__libc_start_main`, through which every case starts | Awaiting a second reader |
-| `answer_matches_a_random_number.py` expects a liar's numbers after a seed to be ignored, so that replay is `clean` where it had no verdict | Awaiting a second reader |
+| `no_imitated_call_lacks_a_comparison` exempts `__libc_start_main`, through which every case starts | As strict for all that it covered |
+| `answer_matches_a_random_number.py` expects a liar's numbers after a seed to be ignored, so that replay is `clean` where it had no verdict | As strict: either way the lie shows no fault. The rest of the case is stricter |
