@@ -52,7 +52,21 @@ A larger buffer would only put a true candidate behind more junk. The kernel wou
 | Processor time, s | 967, 783, 864 | 978, 752, 763 |
 | Virtual cores' wait for their host, s | 7, 2, 53 | 16, 2, 2 |
 
-Fewer outbreaks were late, but the time from confirmation to the last host rose from about 280 ms to between 430 and 620. The cores are full in that burst, so we suspect the further certificates, and put the gap back.
+Fewer outbreaks were late, but the time from confirmation to the last host rose from about 280 ms to between 430 and 620. The cores are full in that burst, so we suspected the further certificates, and put the gap back.
+
+Three variants with the old gap then ran in turn on the same kind of machine, by the switches of the trial commit dc182406. Neither 0.3.0 nor the short gap was among them, and the commit also has light engines and other work since 4a7e9a4e.
+
+| | **As it is** | With the old flood, grafts and waits | Without the priority for light engines |
+|---|---|---|---|
+| Confirmed, median | 351, 321, 340 | 352, 335, 385 | 310, 329, 320 |
+| ... worst | 1,041, 642, 910 | 937, 1,019, 765 | 1,238, 875, 941 |
+| Late outbreaks of 150 | 1, 0, 0 | 0, 1, 0 | 4, 0, 0 |
+| Last host, median | 494, 439, 463 | 483, 468, 545 | 523, 552, 515 |
+| ... worst | 1,360, 916, 1,080 | 1,192, 1,233, 1,124 | 1,840, 1,170, 1,286 |
+| Entries that were ordered late | 14, 2, 4 | 5, 14, 1 | 13, 4, 5 |
+
+The calm flood and the allowance make no difference here that three runs can show, and light engines gain about 60 ms at the median. So the short gap was most probably the harm.
+A bug is now admitted after 80 ms and confirmed after 340, so the gap is the largest part of a burst. It can shrink only once a certificate is cheaper to check.
 
 ## A light engine waits at a high priority
 
