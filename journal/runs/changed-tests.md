@@ -1085,3 +1085,9 @@ We did not find which change in between ended the miss, and made none for it. A 
 |---|---|
 | `no_imitated_call_lacks_a_comparison` exempts `__libc_start_main`, through which every case starts | As strict for all that it covered |
 | `answer_matches_a_random_number.py` expects a liar's numbers after a seed to be ignored, so that replay is `clean` where it had no verdict | As strict: either way the lie shows no fault. The rest of the case is stricter |
+
+## A case that the new import left behind
+
+| Change | Verdict |
+|---|---|
+| `second_enrolment_speaks_for_operators.py` failed, because its import now prints three conflicts. It asserts that the import changed none of them, gives the two commands that its expectations need, and leaves the third | Awaiting a second reader |

@@ -1,7 +1,8 @@
 """In a fleet that 0.2.0 founded, what a second enrolment carries over outweighs the decisions of a lost end.
 
 Trigger: a bug and all new signatures are observed. The lost end enforces both. After the loss the service is retired
-and enrolled, which gives both observations again, and the export is imported.
+and enrolled, which gives both observations again, and the export is imported. The operator gives the commands that it prints
+for that bug and for new signatures.
 Control: an observation that an operator gives after the loss still holds.
 Before the fix: the import succeeds, while the bug and every new one are only observed.
 """
@@ -12,7 +13,7 @@ from rig.fleet import ReleasedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.services import bug, toy
 from rig.verdict import expect, fixed_bug
-from rig.versions import sign, with_approvals
+from rig.versions import conflicts, sign, with_approvals
 
 
 @fixed_bug("tools-412")
@@ -33,7 +34,12 @@ def case():
     shutil.rmtree(fleet.folder / "cache")
 
     give("retire toy", f"enrol {fleet.service}")
-    give(f"observe toy off --entry {second}", f"observe toy on --entry {second}", "import export")
+    give(f"observe toy off --entry {second}", f"observe toy on --entry {second}")
+    # The import names all three observations. The operator follows the export but for the one just given.
+    ((for_new,), (for_first,), _) = conflicts(fleet, "export")
+    assert all(fleet.hosts[0].verdict(bug(it))["verdict"] != "block" for it in (1, 2))
+    give(" ".join(for_new), " ".join(for_first))
+    assert len(conflicts(fleet, "export")) == 1
     sign(fleet, bug(3))
     blocked = [it for it in (1, 2, 3) if fleet.hosts[0].verdict(bug(it))["verdict"] == "block"]
     assert 2 not in blocked
