@@ -301,6 +301,9 @@ components:
               service: { type: string }
               pid: { type: integer, description: "Its oldest process, as its own namespace numbers it" }
               build: { type: [integer, "null"], description: "The newest enrolled build that has the same executable, if any" }
+              reported_at_us: { type: integer, description: "When it last reported a fault to this agent, in microseconds since 1970" }
+              recorded_at_us: { type: integer, description: When the recording for a report last arrived }
+              armed_at_us: { type: integer, description: When it last said that it has more signatures than before }
               detector: { type: boolean, description: Whether all its checks are armed }
               signatures: { type: integer, description: How many signatures are armed in it now }
         overrides: { $ref: "#/components/schemas/Overrides" }

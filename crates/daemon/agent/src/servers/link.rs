@@ -15,6 +15,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::clock::wall_clock_us;
 use crate::limits::ACCEPT_RETRY;
 use crate::locks::lock_mutex;
 use crate::servers::counts::CountLog;
@@ -110,6 +111,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
         detect,
         lot: rand::random(),
         armed: None,
+        times: Default::default(),
         is_paused: false,
         outbox,
     };
@@ -173,7 +175,9 @@ async fn read_from_sidecar(
         let is_long = length > SMALL_SERVER_FRAME_BYTES_MAX;
         let mut wanted = if is_long { Some(asked_for(&mut report)?) } else { None };
         let message = read_message(&mut reader, length);
-        match timeout(SERVER_FRAME_TIMEOUT, message).await?? {
+        let message = timeout(SERVER_FRAME_TIMEOUT, message).await??;
+        lock_mutex(&agent.servers.linked).entry(id).and_modify(|it| note_time(it, &message));
+        match message {
             ToAgent::Armed(armed) => {
                 lock_mutex(&agent.servers.linked).entry(id).and_modify(|it| it.armed = Some(armed));
             }
@@ -203,6 +207,17 @@ async fn read_from_sidecar(
         }
         user.pay_for_message(agent.started.elapsed()).await;
     }
+}
+
+fn note_time(server: &mut Server, message: &ToAgent) {
+    let known = server.armed.map_or(0, |it| it.signatures);
+    let time = match message {
+        ToAgent::Report(_) => &mut server.times.reported_at_us,
+        ToAgent::Transcript(_) => &mut server.times.recorded_at_us,
+        ToAgent::Armed(armed) if armed.signatures > known => &mut server.times.armed_at_us,
+        _ => return,
+    };
+    *time = Some(wall_clock_us());
 }
 
 /// Waits for a sidecar's `next` message, and meanwhile notes if its last sign of life runs out.

@@ -52,10 +52,24 @@ struct Server {
     lot: u64,
     /// What the sidecar last said. It is `None` until the sidecar has its first table.
     armed: Option<Armed>,
+    times: LinkTimes,
     /// Its signs of life have ceased, so it detects nothing.
     is_paused: bool,
     /// The newest table, and whether the server is chosen. A slow sidecar skips older ones.
     outbox: watch::Sender<Option<(Arc<Table>, bool)>>,
+}
+
+/// When a server's latest messages reached the agent, in microseconds since 1970.
+#[derive(Clone, Copy, Default, Serialize)]
+struct LinkTimes {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reported_at_us: Option<u64>,
+    /// The recording that belongs to a report.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recorded_at_us: Option<u64>,
+    /// The news that it has more signatures than before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    armed_at_us: Option<u64>,
 }
 
 /// The servers of one service that run as one user.
@@ -117,6 +131,8 @@ pub(crate) struct ServerView {
     pid: u32,
     /// It is null if the program is not that of an enrolled build.
     build: Option<BuildId>,
+    #[serde(flatten)]
+    times: LinkTimes,
     detector: bool,
     signatures: u32,
 }
@@ -245,7 +261,7 @@ pub(crate) fn views(agent: &Agent) -> Vec<ServerView> {
         let (service, Armed { pid, signatures, detector }) = (&server.group.service, server.armed?);
         let (service, build) = (service.clone(), agent.builds(service, Some(server.program)).own);
         let detector = detector && !server.is_paused;
-        Some(ServerView { service, pid, build, detector, signatures })
+        Some(ServerView { service, pid, build, times: server.times, detector, signatures })
     };
     lock_mutex(&agent.servers.linked).values().filter_map(view).collect()
 }
