@@ -51,7 +51,7 @@ class Protected(prepare.Example):
         variables = {"CC": f"{self.cordon} cc", "CXX": f"{self.cordon} c++",
                      "CORDON_SERVICE": str(self.service / "service.toml")}
         self.build(self.service, variables, bugs + hook, [self.cordon])
-        if self.options.action == "trial":
+        if self.options.action in ("trial", "lab"):
             flags = f"-fsanitize=address {getattr(self.recipe, 'SANITIZER_FLAGS', '')}"
             variables = {"CC": f"clang-19 {flags}", "CXX": f"clang++-19 {flags}", "ASAN_OPTIONS": "detect_leaks=0"}
             self.build(self.sanitized, variables, bugs, [])

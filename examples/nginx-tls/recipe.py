@@ -1,4 +1,5 @@
 """nginx as it runs in production: with TLS, four workers, a back end, an access log and uploads."""
+import re
 import sys
 from pathlib import Path
 
@@ -39,6 +40,14 @@ def configure(example: prepare.Example, root: Path, port: int) -> None:
     ]
     for file, old, new in changes:
         (root / file).write_text((root / file).read_text().replace(old, new))
+
+
+def back_ends_reply(request: bytes) -> bytes | None:
+    """What back_end.py answers to a login. A fault in handling it needs this reply in its transcript."""
+    login = re.match(rb"GET (/api/login\?(\S*)) ", request)
+    if not login:
+        return None
+    return b"HTTP/1.0 302 Found\r\nLocation: /%s\r\nContent-Length: %d\r\n\r\n%s" % (login[2], len(login[1]), login[1])
 
 
 def bystander(example: prepare.Example, name: str) -> Exchanges:
