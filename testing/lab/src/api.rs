@@ -1,6 +1,6 @@
 //! The lab's client for a host's API. It uses only the calls that any other client can make.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -50,7 +50,17 @@ pub struct Status {
     pub ready_at_us: Option<i64>,
     /// The running servers that have reached this agent.
     #[serde(default)]
-    pub servers: Vec<serde::de::IgnoredAny>,
+    pub servers: Vec<Server>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Server {
+    pub service: String,
+    pub detector: bool,
+    pub signatures: usize,
+    pub reported_at_us: Option<i64>,
+    pub recorded_at_us: Option<i64>,
+    pub armed_at_us: Option<i64>,
 }
 
 impl Status {
@@ -109,6 +119,21 @@ impl Api {
         let Confirmed { signatures } = self.get_json(host, "/v1/confirmed").await?;
         // Ask again, because a block may have ordered some signatures since the first status.
         Some((self.status(host).await.filter(Status::has_caught_up)?, signatures))
+    }
+
+    /// How many signatures of `service` the host enforces.
+    pub async fn enforced(&self, host: HostId, service: &str) -> Option<usize> {
+        #[derive(Deserialize)]
+        struct List {
+            #[serde(alias = "bugs")]
+            signatures: Vec<Signature>,
+        }
+        let mut all = BTreeSet::new();
+        // In this order, one that is logged meanwhile is not missed.
+        for path in ["/v1/confirmed", "/v1/guarded"] {
+            all.extend(self.get_json::<List>(host, path).await?.signatures);
+        }
+        Some(all.iter().filter(|it| it.service == service).count())
     }
 
     pub async fn log(&self, host: HostId, from: u64) -> Option<Vec<Entry>> {

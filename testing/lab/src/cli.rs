@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::scenario::{Action, Amount, Overrides, Scenario};
-use crate::{fleet, run, turnover};
+use crate::{fleet, inputs, run, turnover};
 
 #[derive(clap::Subcommand)]
 pub enum CliCommand {
@@ -36,6 +36,15 @@ pub enum Lab {
         overrides: Overrides,
         #[command(flatten)]
         options: run::Options,
+    },
+    /// Make copies of services that machines with no compiler can use, through `--packed`
+    Pack {
+        /// A service's folder, or the name of a built-in one
+        #[arg(value_name = "SERVICE", required = true)]
+        services: Vec<PathBuf>,
+        /// Each copy goes in a folder here, under its service's name
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
     },
     /// Replace every host of a fleet several times, amid outbreaks, crashes and traitors. Exits as `run` does
     Turnover(turnover::Options),
@@ -89,6 +98,7 @@ impl CliCommand {
             Self::Lab(Lab::Run { scenario, overrides, options }) => {
                 run::run(Scenario::load(&scenario, overrides)?, &options)
             }
+            Self::Lab(Lab::Pack { services, out }) => inputs::pack(&services, &out).map(|()| true),
             Self::Lab(Lab::Turnover(options)) => turnover::run(&options),
             Self::Lab(Lab::Merge { folders, out }) => run::merge(&folders, &out),
         }

@@ -106,6 +106,9 @@ pub enum Record {
         service: String,
         bug: String,
         doubling_ms: Option<u64>,
+        /// How long a warm sandbox takes to replay one of its inputs.
+        #[serde(default)]
+        replay_us: Micros,
     },
     /// `POST detections`; `needs` are the signatures that cover the input.
     Detection {
@@ -146,6 +149,22 @@ pub enum Record {
         height: u64,
     },
     Delivery(Delivery),
+    /// At `t`, the host's real server had every signature that the host enforced, the outbreak's included.
+    /// The other times are when that server's last report, and then its recording, reached the agent.
+    Armed {
+        outbreak: u32,
+        host: HostId,
+        reported: Option<Micros>,
+        recorded: Option<Micros>,
+    },
+    /// The lab gave up waiting for that.
+    Unarmed {
+        outbreak: u32,
+        host: HostId,
+    },
+    Cores {
+        samples: Vec<CoreSample>,
+    },
     /// A host says that the signature at `index` reached `stage` at `t`.
     Milestone {
         host: HostId,
@@ -197,6 +216,15 @@ pub enum Record {
     /// This machine's history is complete.
     Finished {},
 }
+
+/// What a core can spend its time on. Sending counts as programs and the kernel.
+pub const CORE_USES: [&str; 6] =
+    ["programs", "kernel", "network interrupts", "disk", "idle", "stolen"];
+
+/// A time, the ticks that a machine's cores spent on each of [`CORE_USES`] since the sample before,
+/// and how many threads were running or ready to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CoreSample(pub Micros, pub [u32; 6], pub u32);
 
 pub type Counters = BTreeMap<String, f64>;
 

@@ -11,6 +11,7 @@
 //! | `run` | Carries out the scenario, calling the hosts through their ordinary `api` |
 //! | `history` | Defines the record of every request, reply and fault |
 //! | `facts`, `checker` | Index the history, and check it against each promise |
+//! | `breakdown` | Finds where each outbreak's time went, and the least that it could have taken |
 //! | `outcome`, `report` | Present the findings as `result.json`, a summary and `report.html` |
 //!
 //! `turnover` is a separate test, which replaces every host of a fleet. Three modules run inside
@@ -18,6 +19,7 @@
 //! how signatures arrive, and `liar_environment` tells liars what they know.
 
 mod api;
+mod breakdown;
 mod checker;
 mod cli;
 mod facts;

@@ -91,7 +91,9 @@ pub struct Outbreak {
     pub late: usize,
     pub confirm_ms: Option<f64>,
     pub immunity_ms: Spread,
-    /// The same two times for the signature's entry in the log.
+    /// Until every healthy host enforced it, and any real server on one was armed.
+    pub protected_ms: Option<f64>,
+    /// The first host's time and every host's, for the signature's entry in the log.
     pub ordered_ms: Option<f64>,
     pub logged_ms: Spread,
     pub deadline_applies: bool,
@@ -155,7 +157,8 @@ impl Spread {
     }
 }
 
-fn rank(times: &[Option<Micros>], percent: usize) -> Option<f64> {
+/// `times` must be sorted, with `None` last.
+pub fn rank(times: &[Option<Micros>], percent: usize) -> Option<f64> {
     let position = (times.len() * percent).div_ceil(100).saturating_sub(1);
     times.get(position).map_or(Some(0.0), |time| time.map(millis))
 }
@@ -301,7 +304,7 @@ impl fmt::Display for Outcome {
             writeln!(f, "unseen variants answered `unchecked`: {unchecked} of {sent}")?;
         }
         let confirm = self.median_and_worst(|outbreak| outbreak.confirm_ms);
-        let immunity = self.median_and_worst(|outbreak| outbreak.immunity_ms.max);
+        let immunity = self.median_and_worst(|outbreak| outbreak.protected_ms);
         let (Some(confirm), Some(immunity)) = (confirm, immunity) else {
             return writeln!(f, "outbreaks: {}, none of them timed", self.outbreaks.len());
         };

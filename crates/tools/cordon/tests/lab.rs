@@ -40,7 +40,7 @@ fn eventually(what: &str, mut done: impl FnMut() -> bool) {
 /// process uses.
 fn instance(dir: &Path, test: u8, place: u8, options: &str) -> Child {
     let [_, a, b, c] = std::process::id().to_be_bytes();
-    let address = |place: u8| format!("127.{}.{b}.{c}", 1 + 3 * (2 * (a % 40) + test) + place);
+    let address = |place: u8| format!("127.{}.{b}.{c}", 1 + 3 * (3 * (a % 28) + test) + place);
     let machines = [0, 1, 2].map(address).join(",");
     let arguments = format!("--out out{place} --machines {machines} --place {place} {options}");
     cordon(dir, &format!("lab run s.toml {arguments}")).spawn().unwrap()
@@ -69,6 +69,43 @@ fn real_servers_catch_a_worm_and_keep_their_other_clients() {
     );
     assert_eq!(result["signatures"], result["outbreaks"].as_array().unwrap().len());
     assert!(result["servers"]["legit"]["sent"].as_u64() > Some(0));
+}
+
+/// The servers are judged by their hosts' counts, as those of `examples/` are. In the second run, an attack is
+/// filed as legitimate, and a harmless request as a variant.
+#[test]
+fn an_attack_on_a_packed_server_is_timed_until_all_are_armed_and_every_wrong_answer_shows() {
+    let fleet = "hosts = 8\nfit = true\nservers = 1\ndetectors = 1\nwan_rtt = \"0ms\"\n";
+    let events = r#"{ at = "0s", do = "traffic", service = "depot", rate = 5, each_server = true },
+                    { at = "0s", do = "outbreak", service = "depot", bug = "long-value", reporters = 1 }"#;
+    let dir = scenario_on(fleet, 1, events);
+    assert!(cordon(dir.path(), "lab pack depot --out packed").status().unwrap().success());
+    let depot = dir.path().join("packed/depot");
+    let recipe = fs::read_to_string(depot.join("lab.toml")).unwrap();
+    fs::write(depot.join("lab.toml"), recipe.replace("answers_each_line = true", "")).unwrap();
+    // A machine that built the service again would notice this.
+    fs::write(depot.join("benign/broken"), fs::read(depot.join("attack/long-value/00")).unwrap())
+        .unwrap();
+    let run = || cordon(dir.path(), "lab run s.toml --out out --packed packed").output().unwrap();
+
+    let result = safe_and_live(&dir.path().join("out"), &run());
+    assert_eq!((&result["servers"]["hosts"], &result["signatures"]), (&8.into(), &1.into()));
+    assert!(result["servers"]["attacks"]["sent"].as_u64() > Some(0));
+    assert_eq!(result["servers"]["attacks"]["allowed"], 0);
+    let phases = &common::json(&dir.path().join("out/time.json"))["outbreaks"][0]["phases"];
+    let times = ["reported", "recorded", "evidence", "first_host", "last_server", "all"];
+    let times = times.map(|it| phases[it]["ms"].as_f64().unwrap());
+    assert!(times.is_sorted(), "{phases}");
+
+    for (folder, request) in
+        [("legit", format!("PUT key {:40}.\n", "a")), ("attack/long-value", "BANNER\n".into())]
+    {
+        fs::write(depot.join(folder).join("000"), request).unwrap();
+    }
+    assert_eq!(run().status.code(), Some(1));
+    let servers = &common::json(&dir.path().join("out/result.json"))["servers"];
+    assert!(servers["legit"]["blocked"].as_u64() > Some(0), "{servers}");
+    assert!(servers["attacks"]["allowed"].as_u64() > Some(0), "{servers}");
 }
 
 #[test]
@@ -156,6 +193,19 @@ fn three_machines_play_one_scenario_and_their_histories_merge() {
     assert_eq!(safe_and_live(&dir.path().join("all"), &merged)["outbreaks"], result["outbreaks"]);
     let partial = cordon(dir.path(), "lab merge out1 out2 --out some").output().unwrap();
     assert_eq!(partial.status.code(), Some(2));
+}
+
+#[test]
+fn a_machine_that_goes_on_to_its_next_run_waits_for_place_0() {
+    let dir = scenario(1, r#"{ at = "0s", do = "outbreak", reporters = 1 }"#);
+    let runs = |place| {
+        ["", "--seed 2"].map(|it| instance(dir.path(), 2, place, it).wait_with_output().unwrap())
+    };
+    let outputs = std::thread::scope(|scope| {
+        [0, 1, 2].map(|place| scope.spawn(move || runs(place))).map(|it| it.join().unwrap())
+    });
+    assert!(outputs.as_flattened().iter().all(|it| it.status.code() < Some(2)), "{outputs:?}");
+    assert_eq!(safe_and_live(&dir.path().join("out0"), &outputs[0][1])["run"]["seed"], 2);
 }
 
 #[test]

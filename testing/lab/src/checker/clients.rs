@@ -3,14 +3,11 @@
 use std::collections::{HashMap, HashSet};
 
 use super::catch_up::CATCH_UP_WITHIN;
-use super::outbreaks::{IMMUNE_WITHIN, Outbreak};
+use super::outbreaks::{ARMED_WITHIN, IMMUNE_WITHIN, Outbreak};
 use super::verdict::Verdict;
 use crate::facts::Facts;
-use crate::history::{Call, Micros, Purpose, Record, Reply, SECOND};
+use crate::history::{Call, Micros, Purpose, Record, Reply};
 use crate::outcome::{Attacks, Legit, Promise, Servers};
-
-/// A server may have to connect again, if its agent has just restarted.
-const ARMED_WITHIN: Micros = SECOND;
 
 pub fn no_false_block(facts: &Facts, verdict: &mut Verdict) -> Legit {
     let mut legit = Legit::default();

@@ -12,6 +12,8 @@ use crate::outcome::{self, Promise, SlowHost, Spread, millis};
 
 const CONFIRM_WITHIN: Micros = SECOND;
 pub const IMMUNE_WITHIN: Micros = 2 * SECOND;
+/// A server may have to connect again, if its agent has just restarted.
+pub const ARMED_WITHIN: Micros = SECOND;
 /// The result describes this many of each outbreak's slowest hosts, and all that were late.
 pub const SLOWEST_LISTED: usize = 3;
 
@@ -22,10 +24,21 @@ pub struct Outbreak<'a> {
     pub bug: &'a str,
     /// When the first input was handed to a correct host. The outbreak's times count from here.
     pub start: Micros,
+    /// How long a warm sandbox takes to replay one of its inputs.
+    pub replay_us: Micros,
     detections: Vec<TimedDetection<'a>>,
     /// The signatures that the reporters' inputs need. An attack that the sandbox cannot see needs
     /// none, and is never stopped.
     signatures: Vec<WantedId>,
+}
+
+/// How long a healthy host took. A time is `None` if the thing never happened.
+pub struct Finished {
+    pub host: HostId,
+    pub enforced: Option<Micros>,
+    pub has_server: bool,
+    /// Until it enforced the signatures, and its server had them.
+    pub done: Option<Micros>,
 }
 
 struct TimedDetection<'a> {
@@ -40,8 +53,8 @@ impl<'a> Outbreak<'a> {
         let (mut names, mut detected) = (BTreeMap::new(), BTreeSet::new());
         for line in facts.lines {
             match &line.record {
-                Record::Outbreak { outbreak, service, bug, .. } => {
-                    names.insert(*outbreak, (service.as_str(), bug.as_str()));
+                Record::Outbreak { outbreak, service, bug, replay_us, .. } => {
+                    names.insert(*outbreak, (service.as_str(), bug.as_str(), *replay_us));
                 }
                 Record::Detection { call, needs } if facts.faults.correct(call.host, line.t) => {
                     // A guard's or a server's own report counts only if it is the first. A later one
@@ -68,7 +81,7 @@ impl<'a> Outbreak<'a> {
         detections.retain(|id, _| detected.contains(id));
         let mut outbreaks = Vec::new();
         for (id, detections) in detections {
-            let (service, bug) = names.get(&id).copied().unwrap_or_default();
+            let (service, bug, replay_us) = names.get(&id).copied().unwrap_or_default();
             let needs: BTreeSet<_> =
                 detections.iter().flat_map(|detection| detection.needs).collect();
             let signatures = needs.iter().map(|need| facts.log.wanted_id(service, need));
@@ -78,6 +91,7 @@ impl<'a> Outbreak<'a> {
                 service,
                 bug,
                 start: detections[0].at,
+                replay_us,
                 detections,
                 signatures,
             });
@@ -89,6 +103,34 @@ impl<'a> Outbreak<'a> {
     /// When `host` enforced everything that the reporters' inputs need.
     pub fn immune_at(&self, facts: &Facts, host: HostId) -> Option<Micros> {
         self.done_at(facts, Event::Enforced, host)
+    }
+
+    pub fn first_reporter(&self) -> HostId {
+        self.detections[0].call.host
+    }
+
+    /// Whether it began with an attack on a real server.
+    pub fn is_real(&self) -> bool {
+        self.detections[0].call.live
+    }
+
+    /// The healthy hosts, in the order in which they finished.
+    pub fn finished(&self, facts: &Facts) -> Vec<Finished> {
+        let covered = self.covered(facts);
+        let finish = |(host, enforced): (HostId, Option<Micros>)| {
+            // A server whose agent was harmed before it was armed has to wait for that agent.
+            let is_spared = |at: &&Option<Micros>| {
+                let deadline = self.start + IMMUNE_WITHIN;
+                facts.faults.untouched(host, self.start, at.map_or(deadline, |at| at.min(deadline)))
+            };
+            let armed = facts.armed.get(&(self.id, host)).filter(is_spared).filter(|_| !covered);
+            let done = armed.map_or(enforced, |at| Some(enforced?.max((*at)? - self.start)));
+            Finished { host, enforced, has_server: armed.is_some(), done }
+        };
+        let hosts = self.at_healthy_hosts(facts, Event::Enforced, covered);
+        let mut hosts = Vec::from_iter(hosts.into_iter().map(finish));
+        hosts.sort_by_key(|it| it.done.unwrap_or(Micros::MAX));
+        hosts
     }
 
     fn done_at(&self, facts: &Facts, event: Event, host: HostId) -> Option<Micros> {
@@ -121,6 +163,16 @@ impl<'a> Outbreak<'a> {
         if let (Some(complaint), None) = (&complaint, &excuse) {
             verdict.breach(Promise::Deadline, self.describe(facts, complaint));
         }
+        let finished = self.finished(facts);
+        let is_late = |it: &&Finished| {
+            let due = it.enforced.map(|us| IMMUNE_WITHIN.max(us + ARMED_WITHIN));
+            due.is_some_and(|due| it.done.is_none_or(|us| us > due))
+        };
+        if let Some(Finished { host, .. }) = finished.iter().find(is_late) {
+            let complaint =
+                format!("was enforced by host {host}, whose server was not armed in time");
+            verdict.breach(Promise::Deadline, self.describe(facts, &complaint));
+        }
         // A quorum that is lost between confirmation and ordering excuses only the log.
         let order_end = self.start + ordered.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
         let had_quorum =
@@ -146,6 +198,7 @@ impl<'a> Outbreak<'a> {
             late,
             confirm_ms: confirm.map(millis),
             immunity_ms: Spread::of(&times),
+            protected_ms: finished.last().map_or(Some(0), |it| it.done).map(millis),
             ordered_ms: ordered.map(millis),
             logged_ms: Spread::of(&logged),
             deadline_applies: excuse.is_none(),
@@ -224,7 +277,7 @@ impl<'a> Outbreak<'a> {
         times
     }
 
-    fn explain(&self, facts: &Facts, host: HostId, took: Option<Micros>) -> SlowHost {
+    pub fn explain(&self, facts: &Facts, host: HostId, took: Option<Micros>) -> SlowHost {
         let delivery = facts.deliveries.get(&(self.id, host));
         let since_start = |at: Micros| millis(at - self.start);
         SlowHost {
@@ -270,6 +323,15 @@ impl<'a> Outbreak<'a> {
             if facts.faults.correct(host, at) {
                 reached.entry(stage).or_default().push(millis((at - self.start).max(0)));
             }
+        }
+        let report =
+            facts.reports.get(&(self.id, self.first_reporter())).filter(|_| self.is_real());
+        for &(stage, at) in report.into_iter().flatten() {
+            // An earlier time is of another report, and a server may report again while it waits.
+            let evidence_ms = reached.get("detected").map_or(f64::MAX, |times: &Vec<_>| times[0]);
+            let ms =
+                at.map(|at| millis(at - self.start)).filter(|ms| (0.0..=evidence_ms).contains(ms));
+            reached.extend(ms.map(|ms| (stage, vec![ms])));
         }
         let deciding = |(stage, times): (&str, Vec<f64>)| {
             let by_quorum = ["admitted", "prevoted", "precommitted"].contains(&stage);

@@ -6,9 +6,10 @@
 
 use super::Promise::*;
 use super::*;
+use crate::breakdown::Breakdown;
 use crate::history::{
-    Call, Cause, Confirmation, Delivery, Entry, Line, Micros, Purpose, Reading, Reply, Run,
-    Signature, View,
+    Call, Cause, Confirmation, CoreSample, Delivery, Entry, Line, Micros, Purpose, Reading, Reply,
+    Run, Signature, View,
 };
 
 const MS: Micros = 1000;
@@ -24,7 +25,8 @@ impl TestHistory {
         history.at(0, Record::Began {});
         history.at(0, Record::View(View { committee: vec![0, 1, 2, 3], ..View::default() }));
         history.at(0, Record::Truth { service: service.clone(), bugs: vec![bug.clone()] });
-        history.at(0, Record::Outbreak { outbreak: 0, service, bug, doubling_ms: None });
+        history
+            .at(0, Record::Outbreak { outbreak: 0, service, bug, doubling_ms: None, replay_us: 0 });
         history.detect(1000, 4, Reply::Reported);
         history.at(1200, Record::Entry { host: 0, entry: entry("h1") });
         history
@@ -190,6 +192,64 @@ fn a_real_server_must_drop_every_attack_after_the_deadline_and_serve_every_other
         served(3000, attack, Reply::Allow, &[Deadline]);
     }
     served(4000, Purpose::Legit, Reply::Block { entry: None, held: false }, &[NoFalseBlock]);
+}
+
+#[test]
+fn an_outbreak_ends_when_the_last_real_server_is_armed() {
+    let armed = |ms, broken: &[Promise]| {
+        let record = Record::Armed { outbreak: 0, host: 5, reported: None, recorded: None };
+        TestHistory::new().at(ms, record).breaks(broken).outbreaks[0].protected_ms
+    };
+    assert_eq!(armed(1160, &[]), Some(170.0));
+    assert_eq!(armed(3000, &[]), Some(2000.0));
+    assert_eq!(armed(3001, &[Deadline]), Some(2001.0));
+    let never =
+        TestHistory::new().at(9000, Record::Unarmed { outbreak: 0, host: 5 }).breaks(&[Deadline]);
+    assert_eq!(never.outbreaks[0].protected_ms, None);
+}
+
+#[test]
+fn the_breakdown_has_each_phase_its_limit_and_the_cause_of_the_last() {
+    let mut history = TestHistory::new();
+    history.edit(|record| match record {
+        Record::Run(run) => (run.machines, run.datacenters, run.wan_rtt_ms) = (2, 2, 80),
+        Record::Outbreak { replay_us, .. } => *replay_us = 2 * MS,
+        Record::Detection { call, .. } => call.live = true,
+        _ => {}
+    });
+    let (reported, recorded) = (Some(1003 * MS), Some(1005 * MS));
+    history.at(1141, Record::Armed { outbreak: 0, host: 4, reported, recorded });
+    history.at(1300, Record::Armed { outbreak: 0, host: 5, reported: None, recorded: None });
+    history.at(0, Record::Ready { cores: 1 });
+    // The first machine is idle. The second runs programs until 1.1 s, and then loses its time to its hypervisor.
+    for (place, before, after) in [(0, 4, 4), (1, 0, 5)] {
+        let sample = |tenth: Micros| {
+            let ticks = std::array::from_fn(|it| {
+                10 * u32::from(it == if tenth <= 11 { before } else { after })
+            });
+            CoreSample(tenth * 100 * MS, ticks, 1)
+        };
+        let cores = Record::Cores { samples: (0..20).map(sample).collect() };
+        history.0.extend([cores, Record::Finished {}].map(|record| Line {
+            t: 2000 * MS,
+            place,
+            record,
+        }));
+    }
+    let facts = Facts::new(&mut history.0).unwrap();
+    let breakdown = serde_json::json!(Breakdown::new(&facts, &check(&facts)));
+    let outbreak = &breakdown["outbreaks"][0];
+    let phase =
+        |name: &str| ["ms", "limit_ms"].map(|it| outbreak["phases"][name][it].as_f64().unwrap());
+    assert_eq!([phase("reported"), phase("recorded")], [[3.0, 0.0], [5.0, 0.0]]);
+    // The members are 40 ms from the reporter, and eight hosts need 1.1 ms of the one core.
+    assert_eq!(phase("first_host"), [100.0, 6.0 + 40.0]);
+    assert_eq!([phase("last_host"), phase("all")], [[170.0, 87.1], [300.0, 87.1]]);
+    assert_eq!([phase("half_of_servers")[0], phase("half_of_machines")[0]], [141.0, 130.0]);
+    let load = ["programs", "idle", "stolen"].map(|it| &outbreak["load"]["percent"][it]);
+    assert_eq!(load, [29.4, 50.0, 20.6]);
+    assert_eq!(outbreak["last"]["host"], 5);
+    assert_eq!(outbreak["last"]["because"], "its machine's time was stolen");
 }
 
 #[test]

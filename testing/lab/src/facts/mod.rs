@@ -28,6 +28,10 @@ pub struct Facts<'a> {
     checks: Vec<(Micros, &'a Call)>,
     /// By outbreak and host.
     pub deliveries: HashMap<(u32, HostId), &'a Delivery>,
+    /// By outbreak and host: when its real server was armed, or `None` if the lab gave up waiting.
+    pub armed: HashMap<(u32, HostId), Option<Micros>>,
+    /// The same for the stages of that server's last report.
+    pub reports: HashMap<(u32, HostId), [(&'static str, Option<Micros>); 2]>,
 }
 
 impl<'a> Facts<'a> {
@@ -38,7 +42,8 @@ impl<'a> Facts<'a> {
         let lines = &*lines;
         let (mut run, mut began, mut finished) = (None, None, BTreeSet::new());
         let (mut milestones, mut checks) = (HashMap::<_, Vec<_>>::new(), Vec::new());
-        let mut deliveries = HashMap::new();
+        let (mut deliveries, mut armed, mut reports) =
+            (HashMap::new(), HashMap::new(), HashMap::new());
         for line in lines {
             match &line.record {
                 Record::Run(first) => run = Some(first),
@@ -49,6 +54,12 @@ impl<'a> Facts<'a> {
                 }
                 Record::Check { call } => checks.push((line.t, call)),
                 Record::Delivery(it) => drop(deliveries.insert((it.outbreak, it.host), it)),
+                &Record::Armed { outbreak, host, reported, recorded } => {
+                    armed.insert((outbreak, host), Some(line.t));
+                    reports
+                        .insert((outbreak, host), [("reported", reported), ("recorded", recorded)]);
+                }
+                &Record::Unarmed { outbreak, host } => drop(armed.insert((outbreak, host), None)),
                 _ => {}
             }
         }
@@ -64,7 +75,19 @@ impl<'a> Facts<'a> {
             (0..run.machines).filter(|place| !finished.contains(place) && !lost(place)).collect();
         ensure!(missing.is_empty(), "the history of places {missing:?} is missing or cut short");
         let log = Log::new(run.hosts, lines);
-        Ok(Self { run, lines, began, end, faults, log, milestones, checks, deliveries })
+        Ok(Self {
+            run,
+            lines,
+            began,
+            end,
+            faults,
+            log,
+            milestones,
+            checks,
+            deliveries,
+            armed,
+            reports,
+        })
     }
 
     /// `at` as seconds since the scenario began.

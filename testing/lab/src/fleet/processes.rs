@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
@@ -33,6 +33,8 @@ pub struct Processes {
     sandboxes: RwLock<Sandboxes>,
     /// Read-locked while a host is being started, so that no host starts after `close`.
     closed: RwLock<bool>,
+    /// Each process is killed with its group.
+    have_workers: bool,
 }
 
 impl Processes {
@@ -44,7 +46,23 @@ impl Processes {
         let parents =
             rayon::ThreadPoolBuilder::new().num_threads(4).start_handler(raise).build()?;
         let (children, dying, spent_us, sandboxes, closed) = Default::default();
-        Ok(Self { parents, niceness, children, dying, spent_us, sandboxes, closed })
+        Ok(Self {
+            parents,
+            niceness,
+            children,
+            dying,
+            spent_us,
+            sandboxes,
+            closed,
+            have_workers: false,
+        })
+    }
+
+    /// Real servers, whose workers would outlive them.
+    pub fn with_workers() -> Result<Self> {
+        let mut processes = Self::new(false)?;
+        processes.have_workers = true;
+        Ok(processes)
     }
 
     /// Starts `hosts` several at a time. `command` is called just before each starts, and gives
@@ -100,6 +118,7 @@ impl Processes {
             // An exiting process locks the files that all hosts map. Raise its priority, so that it
             // does not hold those locks while it waits behind hundreds of others for a core.
             let _ = setpriority_pgrp(Some(rustix::process::Pid::from_child(child)), -20);
+            let kill = if self.have_workers { killpg } else { kill };
             let _ = kill(pid(child), Signal::SIGKILL);
         }
         self.dying.lock().extend(killed);

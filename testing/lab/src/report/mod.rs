@@ -2,16 +2,17 @@
 
 mod chart;
 mod spread;
-mod stages;
 mod tables;
+mod time;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use crate::breakdown::Breakdown;
 use crate::facts::Facts;
 use crate::history::Run;
 use crate::outcome::{Outbreak, Outcome};
 
-pub fn page(facts: &Facts, outcome: &Outcome) -> String {
+pub fn page(facts: &Facts, outcome: &Outcome, breakdown: &Breakdown) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
@@ -23,9 +24,10 @@ pub fn page(facts: &Facts, outcome: &Outcome) -> String {
             }
             body {
                 (header(outcome))
-                @for figure in [spread::worm(facts), spread::immunity(outcome), stages::bars(outcome)] {
+                @for figure in [spread::worm(facts), spread::immunity(outcome)] {
                     (figure.unwrap_or_default())
                 }
+                (time::sections(breakdown))
                 (tables::promises(outcome))
                 @if !outcome.outbreaks.is_empty() { (tables::outbreaks(outcome)) (tables::slowest(outcome)) }
                 (tables::costs(outcome))
@@ -49,7 +51,11 @@ fn header(outcome: &Outcome) -> Markup {
     let out_of = |whole: u64| format!("of {}", number(whole as f64));
     let tiles = [
         ("Time to confirm", worst(|o| o.confirm_ms), format!("to a certificate{among}")),
-        ("Time to immunity", worst(|o| o.immunity_ms.max), format!("to the last host{among}")),
+        (
+            "Time to immunity",
+            worst(|o| o.protected_ms),
+            format!("to the last host or server{among}"),
+        ),
         ("Time to the log", worst(|o| o.ordered_ms), format!("to the first host's log{among}")),
         ("Hosts infected", number(outcome.infected as f64), out_of(u64::from(*hosts))),
         (

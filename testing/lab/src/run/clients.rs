@@ -54,11 +54,32 @@ impl Machine {
                         return;
                     }
                     let input = machine.plan.exploits[outbreak as usize].seen(turn as u64);
-                    machine.report(host, Purpose::Outbreak(outbreak), &input).await;
+                    if machine.plan.is_real(outbreak) {
+                        machine.attack_detector(host, outbreak, &input).await;
+                    } else {
+                        machine.report(host, Purpose::Outbreak(outbreak), &input).await;
+                    }
                 });
             }
         }
         outbreaks.for_each(|outbreak| drop(self.tasks.spawn(self.clone().probe(outbreak, over))));
+    }
+
+    /// Sends one attack to a detector's server. The outbreak's clock runs whatever the server does with it.
+    async fn attack_detector(&self, host: HostId, outbreak: u32, input: &Input) {
+        let is_covered =
+            !input.needs.is_empty() && self.enforces(host, input.service(), &input.needs);
+        let reply = if is_covered { Reply::Covered { entry: None } } else { Reply::Reported };
+        match self.send_to_server(host, Purpose::Outbreak(outbreak), input).await {
+            Some((sent, call)) => {
+                let (call, needs) = (Call { reply, ..call }, input.needs.clone());
+                self.record_at(sent, Record::Detection { call, needs });
+            }
+            None => {
+                let error = format!("host {host}'s detector of `{}` is gone", input.service());
+                self.record(Record::Failed { error });
+            }
+        }
     }
 
     /// Acts as a well-behaved detector: it retries for as long as the host is busy or unavailable,
@@ -82,6 +103,7 @@ impl Machine {
     /// Probes a sample of guards from outside, to check the times that the hosts report themselves.
     pub async fn probe(self: Arc<Self>, outbreak: u32, over: Duration) {
         self.tasks.spawn(self.clone().watch_stragglers(outbreak));
+        self.tasks.spawn(self.clone().watch_servers(outbreak));
         let exploit = &self.plan.exploits[outbreak as usize];
         let deadline = self.now() + micros(over) + 2 * SECOND;
         let rng = &mut self.local_rng("probes", outbreak as usize);
@@ -92,8 +114,12 @@ impl Machine {
             None => (Purpose::Outbreak(outbreak), seen),
         };
         sweep(self.sample(PROBED_DURING, RunState::healthy, rng), async |host| {
-            while self.now() < deadline && self.state.lock().healthy(host) {
+            while variant.suits_guards && self.now() < deadline && self.state.lock().healthy(host) {
                 tokio::time::sleep(PROBE_EVERY).await;
+                // Replays of a real server would take the detector's cores, and warm the witnesses' sandboxes.
+                if self.plan.is_real(outbreak) && !self.is_immune(host, outbreak) {
+                    continue;
+                }
                 if let Reply::Block { .. } =
                     self.check_without_report(host, purpose, &variant).await
                 {
@@ -103,10 +129,28 @@ impl Machine {
         })
         .await;
         self.sleep_until(deadline).await;
-        sweep(self.sample(PROBED_AFTER, RunState::correct, rng), |host| {
-            self.test_guard(host, outbreak, host)
-        })
-        .await;
+        let mut hosts = self.sample(PROBED_AFTER, RunState::correct, rng);
+        if self.plan.is_real(outbreak) {
+            // A guard that was shown a variant too soon would report it, and so overtake a slow detector.
+            let machine = &*self;
+            let is_over = move |&host: &HostId| {
+                machine.is_immune(host, outbreak) || !machine.state.lock().healthy(host)
+            };
+            let is_over = move || machine.fleet.layout.local().all(|host| is_over(&host));
+            if !self.patiently(move || async move { is_over() }).await {
+                return;
+            }
+            // The checker gives the server of a late host a second to be armed.
+            self.sleep_until(if self.now() > deadline + SECOND / 10 {
+                self.now() + SECOND
+            } else {
+                0
+            })
+            .await;
+            // Each guard would start a sandbox during the next outbreak, so those wait for the last sweep.
+            hosts = self.servers.hosts(&exploit.service);
+        }
+        sweep(hosts, |host| self.test_guard(host, outbreak, host)).await;
         if self.outside_faults {
             // Read the hosts' times now, because a power cut may erase them without warning.
             sweep(self.local(RunState::answers), |host| self.read(host, Depth::Needed)).await;
@@ -116,7 +160,9 @@ impl Machine {
     /// Sends a host one unseen variant of an outbreak, and one legitimate request for its service.
     pub async fn test_guard(&self, host: HostId, outbreak: u32, number: u32) {
         let exploit = &self.plan.exploits[outbreak as usize];
-        let variant = exploit.unseen(number.into()).map(|input| (Purpose::Unseen(outbreak), input));
+        let has_server = self.servers.is_running(&exploit.service, host);
+        let variant = exploit.unseen(number.into()).filter(|it| it.suits_guards || has_server);
+        let variant = variant.map(|input| (Purpose::Unseen(outbreak), input));
         let legit = self.inputs.legit(&exploit.service, number as usize);
         for (purpose, input) in
             variant.into_iter().chain(legit.map(|input| (Purpose::Legit, input)))
@@ -178,9 +224,8 @@ impl Machine {
 
     /// A detector's server drops an attack and reports it, with no help from the lab.
     async fn is_caught_by_server(&self, host: HostId, purpose: Purpose, input: &Input) -> bool {
-        let sent = self.now();
         let call = self.send_to_server(host, purpose, input).await;
-        let Some(call) = call.filter(|call| !call.reply.may_pass()) else { return false };
+        let Some((sent, call)) = call.filter(|it| !it.1.reply.may_pass()) else { return false };
         let call = Call { reply: Reply::Reported, ..call };
         self.record_at(sent, Record::Detection { call, needs: input.needs.clone() });
         true
@@ -195,6 +240,17 @@ impl Machine {
         let files = zipf(self.inputs.legit_count(&traffic.service));
         let (Ok(hosts), Ok(files)) = (zipf(by_popularity.len()), files) else { return };
         let detectors = self.scenario.all_detectors();
+        if traffic.each_server {
+            let servers = self.servers.hosts(&traffic.service);
+            let arrival = |rng: &mut StdRng| {
+                let (host, file) = (*servers.choose(rng)?, files.sample(rng));
+                self.state.lock().answers(host).then_some(())?;
+                let input = self.inputs.legit(&traffic.service, file as usize - 1)?;
+                Some(self.clone().serve(host, input, detectors.contains(&host)))
+            };
+            let rate = |_: &_| traffic.rate * servers.len() as f64;
+            return self.arrivals(step, self.local_rng("traffic", step), rate, arrival).await;
+        }
         let arrival = |rng: &mut StdRng| {
             let (host, file) = (by_popularity[hosts.sample(rng) as usize - 1], files.sample(rng));
             let fit = self.fleet.layout.local().contains(&host) && self.state.lock().answers(host);

@@ -185,7 +185,11 @@ impl Coordinator {
             self.announce(RunEvent::End { step, at });
             return Ok(());
         }
-        let hosts = HostSelector { scenario: &machine.scenario, state: &self.state, step }.select();
+        let selector = HostSelector { scenario: &machine.scenario, state: &self.state, step };
+        let hosts = match (action, &machine.plan.attacked[step]) {
+            (Action::Outbreak(it), Some(detectors)) => selector.among(detectors, it.reporters),
+            _ => selector.select(),
+        };
         self.progress.step(action, hosts.len());
         self.announce(RunEvent::Start { step, at, hosts });
         self.record_true_bugs(step);
@@ -220,8 +224,15 @@ impl Coordinator {
         for outbreak in plan.outbreaks[step].clone() {
             let exploit = &plan.exploits[outbreak as usize];
             let (service, bug) = (exploit.service.clone(), exploit.name.clone());
-            truth(&service, &exploit.all_bugs());
-            self.machine.record(Record::Outbreak { outbreak, service, bug, doubling_ms });
+            truth(&service, &exploit.released);
+            let replay_us = micros(plan.replay_times[outbreak as usize]);
+            self.machine.record(Record::Outbreak {
+                outbreak,
+                service,
+                bug,
+                doubling_ms,
+                replay_us,
+            });
         }
         if !plan.spare_bugs[step].is_empty() {
             truth(Fixture::Toy.service(), &plan.spare_bugs[step]);

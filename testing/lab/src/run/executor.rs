@@ -107,11 +107,7 @@ impl Executor {
         machine.fleet.boot().await?;
         self.mark_disks();
         self.meter.measure_idle();
-        if let Some(program) = machine.inputs.server() {
-            let Machine { scenario, fleet, servers, .. } = &*machine;
-            let hosts = fleet.layout.only_local(&Vec::from_iter(scenario.hosts_with_servers()));
-            servers.start(fleet, &program, &hosts, &scenario.all_detectors()).await?;
-        }
+        machine.servers.start(&machine.fleet).await?;
         machine.record(Record::Ready { cores: crate::cores() as u32 });
         self.start_polling();
         Ok(())

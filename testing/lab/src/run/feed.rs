@@ -20,6 +20,10 @@ impl<T: Clone> Feed<T> {
         self.0.borrow().len()
     }
 
+    pub fn any(&self, is_wanted: impl Fn(&T) -> bool) -> bool {
+        self.0.borrow().iter().any(is_wanted)
+    }
+
     /// Waits for item number `from`, and returns it with some of those that follow.
     pub async fn read(&self, from: usize) -> Vec<T> {
         let mut receiver = self.0.subscribe();

@@ -16,6 +16,8 @@ use crate::history::{HostId, Record};
 /// The last sweep sends at least this many variants and legitimate requests, however small the
 /// fleet.
 const LAST_TESTS_MIN: usize = 1000;
+/// Over the whole fleet, real servers then get at least this many variants of each outbreak.
+const LAST_TESTS_OF_SERVERS: usize = 24;
 
 impl Machine {
     /// The outbreaks of the steps that have started.
@@ -58,6 +60,8 @@ impl Machine {
         let incorrect = self.local(|state, host| state.answers(host) && !state.correct(host));
         sweep(incorrect, |host| self.read(host, Depth::Needed)).await;
         self.test_guards(&hosts).await;
+        self.test_servers().await;
+        self.record_late_stops().await;
         self.record_stragglers();
         meter.report().await;
         self.lift_faults();
@@ -80,6 +84,21 @@ impl Machine {
             }
         };
         sweep((0..hosts.len() as u32).collect(), test).await;
+    }
+
+    /// Sends real servers further variants of each outbreak that began at one.
+    async fn test_servers(&self) {
+        let layout = &self.fleet.layout;
+        let test = |outbreak: u32| async move {
+            let hosts = self.servers.hosts(&self.plan.exploits[outbreak as usize].service);
+            let share =
+                (LAST_TESTS_OF_SERVERS * layout.local().len()).div_ceil(layout.hosts as usize);
+            for (turn, &host) in (0..).zip(hosts.iter().cycle().take(share)) {
+                self.test_guard(host, outbreak, turn * layout.machines() + layout.place).await;
+            }
+        };
+        sweep(self.released().into_iter().filter(|&it| self.plan.is_real(it)).collect(), test)
+            .await;
     }
 
     /// Lifts every fault but crashes, so that the audit that follows fails only for what is in the

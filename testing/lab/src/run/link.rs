@@ -124,8 +124,16 @@ impl Link {
         let hello = timeout(REDIAL_AFTER, wire.receive()).await??;
         let Up::Hello { place, fingerprint, life, mut events } = hello else { bail!("no hello") };
         let place = place as usize;
+        // A machine that has gone on to its next run dials again, until the next place 0 listens here.
+        let is_new = self.peers.lock().get(place).is_none_or(|peer| peer.life != life);
+        let has_ended = |event: &RunEvent| match event {
+            RunEvent::Finish => fingerprint != self.fingerprint,
+            event => matches!(event, RunEvent::Over { .. }),
+        };
+        ensure!(!is_new || !self.events.any(has_ended), "this run is over");
         if fingerprint != self.fingerprint || !(1..self.peers.lock().len()).contains(&place) {
-            let reason = "place 0 has another scenario, seed, size, list of machines or version";
+            let reason =
+                "place 0 has another scenario, seed, size, service, list of machines or version";
             return wire.send(Down::Refused(reason.into())).await;
         }
         let Peer { lines, connection, .. } = {

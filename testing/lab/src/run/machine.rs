@@ -75,22 +75,22 @@ impl Machine {
     /// Sends `input` to a host's server if it runs one, and otherwise shows it to the host's guard.
     pub async fn check(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
         match self.send_to_server(host, purpose, input).await {
-            Some(call) => call.reply,
+            Some((_, call)) => call.reply,
             None => self.post(host, Endpoint::Check, purpose, input).await,
         }
     }
 
+    /// Returns when the last message was sent, and the call. It is `None` if the host runs no such server.
     pub async fn send_to_server(
         &self,
         host: HostId,
         purpose: Purpose,
         input: &Input,
-    ) -> Option<Call> {
-        if input.service() != cordon_fixtures::depot::SERVICE.name {
-            return None;
-        }
-        let (sent, is_attack) = (self.now(), purpose != Purpose::Legit);
-        let reply = match (self.servers.send(host, &input.bytes, is_attack).await?, is_attack) {
+    ) -> Option<(Micros, Call)> {
+        let is_attack = purpose != Purpose::Legit;
+        let (sent, served) = self.servers.send(&self.fleet, host, input, is_attack).await?;
+        let sent = self.link.recorder.clock.at(sent);
+        let reply = match (served, is_attack) {
             (Served::Answered, _) | (Served::Broke, true) => Reply::Allow,
             (Served::Dropped, _) | (Served::Broke, false) => {
                 Reply::Block { entry: None, held: false }
@@ -98,7 +98,17 @@ impl Machine {
         };
         let call = Call { live: true, ..self.call(sent, host, purpose, input, reply) };
         self.record_at(sent, Record::Check { call: call.clone() });
-        Some(call)
+        Some((sent, call))
+    }
+
+    /// Records each stop that no attack accounts for, and that was counted too late to be put down to its request.
+    pub async fn record_late_stops(&self) {
+        for (service, host) in self.servers.with_late_stops(&self.fleet).await {
+            let input = Input::new(format!("{service}/legit/any"), Default::default(), Vec::new());
+            let reply = Reply::Block { entry: None, held: false };
+            let call = self.call(self.now(), host, Purpose::Legit, &input, reply);
+            self.record(Record::Check { call: Call { live: true, ..call } });
+        }
     }
 
     /// Asks a host's guard whether it has a signature for `input` already.

@@ -36,7 +36,8 @@ impl Meter {
 
     /// Samples CPU time until stopped, and notices hosts that have died.
     pub fn start(self: &Arc<Self>) {
-        let meter = self.clone();
+        let (meter, machine) = (self.clone(), self.machine.clone());
+        self.machine.tasks.spawn(async move { machine.sample_cores().await });
         tokio::spawn(self.stopped.clone().run_until_cancelled_owned(async move {
             loop {
                 let before = stolen_ticks();

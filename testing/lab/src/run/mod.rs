@@ -13,14 +13,17 @@
 //! | | `executor`, `roles`, `stop_hosts` | Start and end faults |
 //! | | `clients` | Send detections, attacks and legitimate requests |
 //! | | `reader`, `catch_up`, `meter`, `finish` | Read the hosts' logs, times and costs |
-//! | | `stragglers`, `straggler_notes` | Explain the slowest hosts |
+//! | | `arming` | Read when the real servers were armed |
+//! | | `stragglers`, `straggler_notes`, `cores` | Explain the slowest hosts, and what the cores did |
 //! | | `recorder`, `recorded` | Write the history, without repeats |
 //! | Between them | `link`, `feed`, `clock` | Carry events and records, and keep one time |
 
+mod arming;
 mod catch_up;
 mod clients;
 mod clock;
 mod coordinator;
+mod cores;
 mod executor;
 mod feed;
 mod finish;
@@ -50,6 +53,7 @@ use cordon_control_block::Arrivals;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::breakdown::Breakdown;
 use crate::facts::Facts;
 use crate::fleet::{self, Fleet, layout::Layout, servers::Servers};
 use crate::history::{self, Record};
@@ -137,13 +141,18 @@ fn resolve(machines: &[String]) -> Result<Vec<Ipv4Addr>> {
 
 fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<Machine>> {
     // Remove an earlier run's results, so that they cannot be mistaken for this run's.
-    for stale in ["result.json", "report.html"] {
+    for stale in ["result.json", "report.html", "time.md", "time.json"] {
         let _ = std::fs::remove_file(options.out.join(stale));
     }
-    let inputs = Inputs::load(&scenario.services, &Plan::services(&scenario), &layout.shared())?;
+    let named = Plan::services(&scenario);
+    let packed = scenario.packed.iter().flat_map(|dir| named.iter().map(|name| dir.join(name)));
+    let dirs = scenario.services.iter().cloned().chain(packed.filter(|it| it.is_dir()));
+    let inputs = Inputs::load(&Vec::from_iter(dirs), &named, &layout.shared())?;
+    let servers = local_servers(&scenario, &inputs, &layout)?;
     let mut plan = Plan::new(&scenario, &inputs)?;
     if layout.place == 0 {
         plan.name_spare_bugs(&inputs)?;
+        plan.time_replays(&inputs);
     }
     let wanted = plan.wanted.iter();
     let wanted = wanted.filter_map(|it| Some((&it.service[..], hex::decode(&it.bug).ok()?)));
@@ -155,12 +164,13 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         // Keys and configuration must outlast a power cut, as a real host's would.
         nix::unistd::syncfs(std::fs::File::open(&fleet.layout.dir)?)?;
     }
-    let agreed = format!("{} {} {}", fleet.id, scenario.text, options.outside_faults);
+    let agreed =
+        format!("{} {} {} {:?}", fleet.id, scenario.text, options.outside_faults, plan.wanted);
     let fingerprint = blake3::hash(agreed.as_bytes()).to_string();
     let machine = Machine {
         link: Arc::new(Link::new(recorder, fleet.layout.machines(), fingerprint)),
         state: Mutex::new(RunState::new(scenario.hosts)),
-        servers: Servers::new()?,
+        servers,
         recorded: Default::default(),
         stragglers: Default::default(),
         tasks: Default::default(),
@@ -175,6 +185,18 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     };
     machine.set_network_conditions(true);
     Ok(Arc::new(machine))
+}
+
+fn local_servers(scenario: &Scenario, inputs: &Inputs, layout: &Layout) -> Result<Servers> {
+    let named = Plan::services(scenario).into_iter();
+    let real = named.filter_map(|service| Some((service, inputs.recipe(service)?)));
+    let mut wanted = Vec::new();
+    for (number, (service, recipe)) in (0..).zip(real) {
+        let servers = scenario.servers_of(service, number);
+        let local = servers.range(layout.local());
+        wanted.extend(local.map(|(&host, &detects)| (service, recipe, host, detects)));
+    }
+    Servers::new(wanted)
 }
 
 async fn run_machine(
@@ -226,6 +248,7 @@ async fn coordinate(machine: Arc<Machine>, out: &Path) -> Result<bool> {
     Coordinator::new(machine.clone()).coordinate().await?;
     let out = out.to_owned();
     tokio::task::spawn_blocking(move || {
+        machine.servers.processes.close();
         machine.fleet.processes.close();
         machine.link.recorder.flush()?;
         write_result(&out)
@@ -249,7 +272,10 @@ fn write_result(out: &Path) -> Result<bool> {
     let outcome = crate::checker::check(&facts);
     let report = out.join("report.html");
     std::fs::write(out.join("result.json"), serde_json::to_string_pretty(&outcome)? + "\n")?;
-    std::fs::write(&report, crate::report::page(&facts, &outcome))?;
-    print!("\nreport: {}\n{outcome}", report.display());
+    let breakdown = Breakdown::new(&facts, &outcome);
+    std::fs::write(out.join("time.json"), serde_json::to_string_pretty(&breakdown)? + "\n")?;
+    std::fs::write(out.join("time.md"), breakdown.to_string())?;
+    std::fs::write(&report, crate::report::page(&facts, &outcome, &breakdown))?;
+    print!("\n{breakdown}\nreport: {}\n{outcome}", report.display());
     Ok(outcome.held())
 }

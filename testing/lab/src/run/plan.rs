@@ -1,6 +1,6 @@
 //! Assigns bugs to the scenario's steps. Every machine computes the same plan for itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use cordon_control_block::JunkKind;
 use rayon::prelude::*;
 
-use crate::history::{Signature, WantedId};
+use crate::history::{HostId, Signature, WantedId};
 use crate::inputs::{Exploit, Fixture, Inputs};
 use crate::scenario::{Action, Scenario, Step, event};
 
@@ -25,6 +25,10 @@ pub struct Plan {
     pub spare: Vec<Range<u32>>,
     /// By step, and at place 0 only: the log's names for those bugs.
     pub spare_bugs: Vec<Vec<String>>,
+    /// By step: the detectors that its outbreak may attack, if it is of a real server.
+    pub attacked: Vec<Option<HashSet<HostId>>>,
+    /// At place 0 only, for each outbreak: how long its input takes to replay.
+    pub replay_times: Vec<Duration>,
     /// Every signature that an outbreak may need, in ascending order.
     pub wanted: Vec<Signature>,
     toys_used: u32,
@@ -61,6 +65,7 @@ impl Plan {
             })?;
             plan.outbreaks.push(first..plan.exploits.len() as u32);
             plan.spare.push(spare);
+            plan.attacked.push(attacked(scenario, inputs, step));
         }
         plan.supply_straddlers(scenario);
         plan.merge_covered_bugs(scenario);
@@ -97,6 +102,17 @@ impl Plan {
         Ok(())
     }
 
+    pub fn time_replays(&mut self, inputs: &Inputs) {
+        self.replay_times =
+            self.exploits.iter().map(|it| inputs.replay_time(&it.seen(0))).collect();
+    }
+
+    /// Whether the outbreak begins with an attack on a real server.
+    pub fn is_real(&self, outbreak: u32) -> bool {
+        let mut steps = self.outbreaks.iter().zip(&self.attacked);
+        steps.any(|(outbreaks, attacked)| outbreaks.contains(&outbreak) && attacked.is_some())
+    }
+
     /// Adds the step's outbreaks, and returns its spare bugs.
     fn add(&mut self, scenario: &Scenario, inputs: &Inputs, step: &Step) -> Result<Range<u32>> {
         let mut spare = 0;
@@ -105,11 +121,13 @@ impl Plan {
                 service: Some(service), bug: Some(bug), ..
             })
             | Action::Worm(event::Worm { service: Some(service), bug: Some(bug), .. }) => {
-                self.exploits.push(inputs.planted(
-                    service,
-                    bug,
-                    &mut scenario.rng("variants", 0),
-                )?);
+                let exploit = inputs.planted(service, bug, &mut scenario.rng("variants", 0))?;
+                ensure!(
+                    exploit.suits_guards() || attacked(scenario, inputs, step).is_some(),
+                    "`{bug}` takes more than one request's bytes, so only a real server can be \
+                     attacked with it: make it an `outbreak`, and give the scenario `detectors`"
+                );
+                self.exploits.push(exploit);
             }
             Action::Outbreak(outbreak) => {
                 let bugs = outbreak.bugs.unwrap_or(1);
@@ -119,10 +137,16 @@ impl Plan {
                 }
             }
             Action::Worm(_) => self.add_fresh(inputs, Fixture::Toy)?,
-            Action::Traffic(event::Traffic { service, .. }) => ensure!(
-                inputs.legit_count(service) > 0,
-                "`{service}` has no requests to send: put some in its legit/ folder"
-            ),
+            Action::Traffic(event::Traffic { service, each_server, .. }) => {
+                ensure!(
+                    inputs.legit_count(service) > 0,
+                    "`{service}` has no requests to send: put some in its legit/ folder"
+                );
+                ensure!(
+                    !each_server || inputs.recipe(service).is_some(),
+                    "`{service}` has no lab.toml, so no host runs its server"
+                );
+            }
             Action::Backlog(backlog) => spare = backlog.entries,
             Action::Junk(junk) if junk.kind == JunkKind::Split => {
                 let seconds = (step.until.unwrap_or(scenario.duration) - step.at).as_secs_f64();
@@ -164,4 +188,12 @@ impl Plan {
         *used += 1;
         Ok(())
     }
+}
+
+fn attacked(scenario: &Scenario, inputs: &Inputs, step: &Step) -> Option<HashSet<HostId>> {
+    let Action::Outbreak(event::Outbreak { service: Some(service), .. }) = &step.action else {
+        return None;
+    };
+    inputs.recipe(service)?;
+    Some(scenario.attacked_detectors(service)).filter(|it| !it.is_empty())
 }

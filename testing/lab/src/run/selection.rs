@@ -1,5 +1,7 @@
 //! Selects the hosts that a step applies to. They are drawn from the seed when the step starts.
 
+use std::collections::HashSet;
+
 use cordon_control_block::wan;
 use rand::seq::SliceRandom;
 
@@ -42,6 +44,12 @@ impl HostSelector<'_> {
             _ => {}
         }
         hosts
+    }
+
+    /// The reporters of an outbreak that attacks some of these `detectors`.
+    pub fn among(&self, detectors: &HashSet<HostId>, wanted: Amount) -> Vec<HostId> {
+        let hosts = self.reporters(usize::MAX).into_iter().filter(|it| detectors.contains(it));
+        hosts.take(self.scenario.count(wanted)).collect()
     }
 
     /// Up to `wanted` correct hosts, ordinary ones first. Among those, a host that is cut off is

@@ -48,6 +48,7 @@ impl Machine {
     pub fn record_stragglers(&self) {
         let StragglerNotes { outbreaks, enforced, .. } = &*self.stragglers.lock();
         for (&outbreak, watched) in outbreaks {
+            let service = &self.plan.exploits[outbreak as usize].service;
             let signatures = self.plan.exploits[outbreak as usize].signatures();
             let ids: Vec<_> = signatures.filter_map(|it| self.plan.wanted_id(&it)).collect();
             let last_enforced = |&(host, spared): &(HostId, bool)| {
@@ -59,8 +60,9 @@ impl Machine {
             // The checker's clock starts at the first detection, which may be a little before `start`.
             let (mut wanted, late) = (SLOWEST_LISTED, watched.start + IMMUNE_WITHIN - SECOND / 10);
             for (at, id, host, spared) in hosts {
-                if wanted == 0 && at <= late {
-                    break;
+                // A host with a real server may be the last, by the time that it takes to arm it.
+                if wanted == 0 && at <= late && !self.servers.has(service, host) {
+                    continue;
                 }
                 wanted = wanted.saturating_sub(spared.into());
                 if let Some(delivery) = self.delivery(outbreak, &watched.waits, host, id) {

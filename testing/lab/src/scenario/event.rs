@@ -72,6 +72,9 @@ pub struct Traffic {
     pub service: String,
     pub rate: f64,
     pub skew: Option<f64>,
+    /// The requests go only to real servers, and `rate` is for each of those.
+    #[serde(default)]
+    pub each_server: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

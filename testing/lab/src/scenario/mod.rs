@@ -3,7 +3,7 @@
 mod amount;
 pub mod event;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ pub use event::{Action, Disk, Event, Who};
 
 /// The lab compares the whole logs of all hosts, so they keep more of it than a real fleet would.
 const HISTORY_BYTES: u64 = 256 << 20;
+const FITTED_SERVERS_MIN: usize = 8;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -32,8 +33,12 @@ pub struct Scenario {
     #[serde(with = "humantime_serde")]
     pub patience: Duration,
     pub services: Vec<PathBuf>,
-    /// The hosts that really run `depot`, besides the detectors, if the scenario uses it.
+    /// For each service with a `lab.toml`: the hosts that really run its server, besides the detectors.
     pub servers: Amount,
+    /// For each of those: the hosts whose servers detect. If there are any, its outbreaks are attacks on them.
+    pub detectors: Amount,
+    /// A small fleet gets the largest committee that fits, and at least [`FITTED_SERVERS_MIN`] `servers`.
+    pub fit: bool,
     #[serde(with = "humantime_serde")]
     pub wan_rtt: Duration,
     pub loss: f64,
@@ -47,6 +52,8 @@ pub struct Scenario {
     pub steps: Vec<Step>,
     #[serde(skip)]
     pub retention: Retention,
+    #[serde(skip)]
+    pub packed: Option<PathBuf>,
     #[serde(skip)]
     pub name: String,
     /// The file as written. Machines compare it, to be sure that they run the same scenario.
@@ -65,6 +72,8 @@ impl Default for Scenario {
             patience: Duration::from_secs(6),
             services: Vec::new(),
             servers: Amount::Count(100),
+            detectors: Amount::Count(0),
+            fit: false,
             wan_rtt: Duration::from_millis(80),
             loss: 0.0,
             rotate_every: Duration::from_secs(3600),
@@ -72,6 +81,7 @@ impl Default for Scenario {
             tables: Vec::new(),
             steps: Vec::new(),
             retention: Retention { history_bytes: HISTORY_BYTES, ..Retention::default() },
+            packed: None,
             name: String::new(),
             text: String::new(),
         }
@@ -108,6 +118,12 @@ pub struct Overrides {
     /// A further service's folder, or a built copy of a sample, which then needs no compiler
     #[arg(long = "service", value_name = "DIR")]
     pub services: Vec<PathBuf>,
+    /// Where `cordon lab pack` has put services. Those that the scenario names are taken from there
+    #[arg(long, value_name = "DIR")]
+    pub packed: Option<PathBuf>,
+    /// In place of the scenario's, such as 0ms
+    #[arg(long, value_name = "TIME")]
+    pub wan_rtt: Option<humantime::Duration>,
 }
 
 impl Scenario {
@@ -130,6 +146,11 @@ impl Scenario {
         for service in overrides.services {
             scenario.services.push(std::path::absolute(service)?);
         }
+        scenario.wan_rtt = overrides.wan_rtt.map_or(scenario.wan_rtt, Into::into);
+        scenario.packed = overrides.packed;
+        if scenario.fit {
+            scenario.fit_fleet();
+        }
         scenario.check_fleet()?;
         ensure!(!scenario.duration.is_zero(), "give a `duration`, such as \"30s\"");
         for (index, table) in std::mem::take(&mut scenario.tables).into_iter().enumerate() {
@@ -139,6 +160,13 @@ impl Scenario {
         let last = scenario.steps.iter().map(|step| step.at).max();
         scenario.duration = scenario.duration.max(last.unwrap_or_default());
         Ok(scenario)
+    }
+
+    fn fit_fleet(&mut self) {
+        // A committee of 3f+1 needs f+1 other hosts to report.
+        self.committee = self.committee.min((self.hosts.saturating_sub(2) / 4).max(1) * 3 + 1);
+        self.datacenters = self.datacenters.min(self.hosts);
+        self.servers = Amount::Count(self.count(self.servers).max(FITTED_SERVERS_MIN) as u32);
     }
 
     pub fn check_fleet(&self) -> Result<()> {
@@ -204,8 +232,16 @@ impl Scenario {
         (0..self.steps.len()).flat_map(|step| self.detectors(step)).collect()
     }
 
-    pub fn hosts_with_servers(&self) -> HashSet<u32> {
-        &self.draw(self.servers, &mut self.rng("servers", 0)) | &self.all_detectors()
+    /// The hosts whose servers of `service` are attacked in its outbreaks.
+    pub fn attacked_detectors(&self, service: &str) -> HashSet<u32> {
+        self.draw(self.detectors, &mut self.rng(&format!("detectors of {service}"), 0))
+    }
+
+    /// The hosts that run the real server of `service`, and whether each detects. `number` counts such services.
+    pub fn servers_of(&self, service: &str, number: u64) -> BTreeMap<u32, bool> {
+        let others = self.draw(self.servers, &mut self.rng("servers", number));
+        let detectors = &self.all_detectors() | &self.attacked_detectors(service);
+        (&others | &detectors).into_iter().map(|host| (host, detectors.contains(&host))).collect()
     }
 
     fn draw(&self, amount: Amount, rng: &mut StdRng) -> HashSet<u32> {

@@ -1,53 +1,33 @@
 //! The requests that the lab sends, each with the bugs that it really trips.
 
+mod input;
+mod pack;
+mod recipe;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use cordon_control_block::OutbreakSignature;
 use cordon_fixtures::{depot, fresh, parser};
-use cordon_native::BugName;
+use cordon_native::{Fault, Transcript, Verdict};
 pub use cordon_sandbox::Built;
 use cordon_sandbox::Program;
 use rand::{Rng, seq::SliceRandom};
 use rayon::prelude::*;
 
 use crate::history::Signature;
+pub use input::Input;
+use input::{covers, read_all};
+pub use pack::{LIBRARIES, copy_folder, pack};
+pub use recipe::{Recipe, Transport};
 
-#[derive(Clone)]
-pub struct Input {
-    /// `service/bug/variant` or `service/legit/file`.
-    pub name: String,
-    pub bytes: Bytes,
-    /// The bugs that it trips, as the log names them.
-    pub needs: Vec<String>,
-}
-
-impl Input {
-    pub fn service(&self) -> &str {
-        self.name.split('/').next().unwrap_or_default()
-    }
-
-    /// Replaces each need by the first of `names` that covers it, or else adds it there. Returns whether any changed.
-    fn adopt(&mut self, names: &mut Vec<String>) -> bool {
-        let before = self.needs.clone();
-        for need in &mut self.needs {
-            match names.iter().find(|it| covers(it, need)) {
-                Some(name) => need.clone_from(name),
-                None => names.push(need.clone()),
-            }
-        }
-        self.needs != before
-    }
-}
-
-fn covers(name: &str, need: &str) -> bool {
-    let parse = |text: &str| BugName::from_id(hex::FromHex::from_hex(text).ok()?);
-    parse(name).zip(parse(need)).is_some_and(|(a, b)| a.covers(b))
-}
+/// Every machine must find the same faults, however slow it is.
+const REPLAY_BUDGET: Duration = Duration::from_secs(10);
 
 /// The two fixture services that supply fresh bugs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +66,8 @@ struct Service {
     built: Built,
     program: Program,
     legit: Vec<Input>,
+    /// Only a service that has one is run as a real server.
+    recipe: Option<Arc<Recipe>>,
 }
 
 /// The services of a run, by name.
@@ -98,6 +80,8 @@ pub struct Exploit {
     pub name: String,
     /// Every bug that a seen variant trips.
     pub bugs: Vec<String>,
+    /// Every bug that any variant trips, under its own name. A guard may report any of them by itself.
+    pub released: Vec<String>,
     pub signature: OutbreakSignature,
     variants: Variants,
 }
@@ -137,12 +121,10 @@ impl Exploit {
         }
     }
 
-    /// Every bug that any variant trips. A guard may report an unseen one by itself.
-    pub fn all_bugs(&self) -> Vec<String> {
-        let unseen =
-            if let Variants::Files { unseen, .. } = &self.variants { &unseen[..] } else { &[] };
-        let all: BTreeSet<_> = unseen.iter().flat_map(|it| &it.needs).chain(&self.bugs).collect();
-        all.into_iter().cloned().collect()
+    /// Whether every variant is an attack even as plain bytes, which is all that a guard can be shown.
+    pub fn suits_guards(&self) -> bool {
+        let Variants::Files { seen, unseen } = &self.variants else { return true };
+        seen.iter().chain(unseen).all(|it| it.suits_guards)
     }
 
     /// `None` for a bug that has only one variant.
@@ -157,7 +139,7 @@ impl Exploit {
 
     fn make(&self, fixture: Fixture, bug: u32, variant: u64) -> Input {
         let name = format!("{}/{}/{variant}", self.service, self.name);
-        Input { name, bytes: fixture.attack(bug, variant).into(), needs: self.bugs.clone() }
+        Input::new(name, fixture.attack(bug, variant).into(), self.bugs.clone())
     }
 }
 
@@ -184,7 +166,9 @@ impl Inputs {
                 compile_server(&folder)?;
             }
             let advice = || {
-                format!("cannot build `{name}` here: give `--service` a built copy of its folder")
+                format!(
+                    "cannot build `{name}` here: give `--service` a built copy of its folder, as `cordon lab pack` makes"
+                )
             };
             inputs.add(folder, scratch).with_context(advice)?;
         }
@@ -192,18 +176,18 @@ impl Inputs {
     }
 
     fn add(&mut self, dir: PathBuf, scratch: &Path) -> Result<()> {
-        let built = cordon_sandbox::build(&dir)?;
+        let (built, recipe) = (pack::build(&dir)?, Recipe::read(&dir)?.map(Arc::new));
         let name = built.name.clone();
         ensure!(!self.0.contains_key(&name), "two services are called `{name}`: rename one");
         let program = Program::load(&built.path, &scratch.join("code"))?;
         let legit = read_all(&dir.join("legit"), &format!("{name}/legit"))?;
-        self.0.insert(name, Service { dir, built, program, legit });
+        self.0.insert(name, Service { dir, built, program, legit, recipe });
         Ok(())
     }
 
-    /// The program that real servers run, if the scenario uses it.
-    pub fn server(&self) -> Option<PathBuf> {
-        Some(self.0.get(depot::SERVICE.name)?.dir.join("depot")).filter(|it| it.is_file())
+    /// How to run the service's real server, if it says.
+    pub fn recipe(&self, service: &str) -> Option<&Arc<Recipe>> {
+        self.0.get(service)?.recipe.as_ref()
     }
 
     pub fn built(&self) -> Vec<Built> {
@@ -221,8 +205,16 @@ impl Inputs {
             bail!("there are no variants in {}; the service has {bugs:?}", folder.display());
         }
         seen.shuffle(rng);
-        seen.par_iter_mut().for_each(|input| input.needs = it.trips(&input.bytes));
-        let mut unseen = seen.split_off(seen.len().div_ceil(2));
+        let released: BTreeSet<_> = seen.par_iter_mut().flat_map(|input| it.name(input)).collect();
+        // A detector only logs a read of a few bytes outside, so such a variant starts no outbreak there.
+        let detected = seen.iter().find(|input| it.recipe.is_some() && !input.needs.is_empty());
+        let wanted = detected.map(|input| input.needs.clone());
+        // A real detector's signature is the only one, so the variants with other names all test it.
+        let is_other = |input: &Input| wanted.as_ref().is_some_and(|it| *it != input.needs);
+        seen.sort_by_key(is_other);
+        let shown =
+            seen.iter().filter(|input| !is_other(input)).count().min(seen.len().div_ceil(2));
+        let mut unseen = seen.split_off(shown);
         // Whichever name is confirmed first covers the others. So reporters get only the variants with one of them.
         let mut names = Vec::new();
         let renamed: Vec<_> = seen.extract_if(.., |input| input.adopt(&mut names)).collect();
@@ -233,12 +225,9 @@ impl Inputs {
         }
         let bugs: BTreeSet<_> = seen.iter().flat_map(|input| input.needs.clone()).collect();
         let first = seen[0].needs.first().cloned();
-        Ok(it.exploit(
-            bug.into(),
-            bugs.into_iter().collect(),
-            first,
-            Variants::Files { seen, unseen },
-        ))
+        let variants = Variants::Files { seen, unseen };
+        let exploit = it.exploit(bug.into(), bugs.into_iter().collect(), first, variants);
+        Ok(Exploit { released: released.into_iter().collect(), ..exploit })
     }
 
     pub fn fresh(&self, fixture: Fixture, bug: u32) -> Result<Exploit> {
@@ -256,6 +245,20 @@ impl Inputs {
         outcome.reportable.iter().take(1).map(hex::encode).collect()
     }
 
+    /// How long a warm sandbox on this machine takes over an input: the quickest of three replays.
+    pub fn replay_time(&self, input: &Input) -> Duration {
+        let service = &self.0[input.service()];
+        let time = |_| {
+            let began = Instant::now();
+            match &input.transcript {
+                Some(transcript) => drop(service.faults(transcript)),
+                None => drop(service.trips(&input.bytes)),
+            }
+            began.elapsed()
+        };
+        (0..3).map(time).min().unwrap_or_default()
+    }
+
     pub fn legit_count(&self, service: &str) -> usize {
         self.0[service].legit.len()
     }
@@ -267,6 +270,31 @@ impl Inputs {
 }
 
 impl Service {
+    /// Fills in what an attack needs, and returns every bug that it trips.
+    fn name(&self, input: &mut Input) -> Vec<String> {
+        let outcome = self.program.detect_request(&input.bytes).unwrap_or_default();
+        let plain: Vec<_> = outcome.bugs.iter().map(hex::encode).collect();
+        let replayed = || Transcript::decode(outcome.transcript?.into()).ok();
+        let transcript = input.transcript.clone().or_else(|| self.recipe.as_ref().and(replayed()));
+        let Some(transcript) = transcript else {
+            input.needs.clone_from(&plain);
+            return plain;
+        };
+        let (faults, name) = (self.faults(&transcript), |it: &Fault| hex::encode(it.name.id()));
+        // A real server stops at the first fault, so no later one gets a signature.
+        input.needs = Vec::from_iter(faults.first().filter(|it| !it.is_short_read()).map(name));
+        let is_plain = |it: &Fault| plain.iter().any(|plain| covers(plain, &name(it)));
+        input.suits_guards = faults.first().is_none_or(is_plain);
+        faults.iter().map(name).chain(plain.iter().cloned()).collect()
+    }
+
+    fn faults(&self, transcript: &Transcript) -> Vec<Fault> {
+        match self.program.native().map(|it| it.replay(transcript, REPLAY_BUDGET)) {
+            Some(Verdict::Faulted(faults)) => faults.into_iter().filter(|it| !it.far).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     fn trips(&self, input: &[u8]) -> Vec<String> {
         self.program
             .detect_request(input)
@@ -286,7 +314,8 @@ impl Service {
     ) -> Exploit {
         let bug = first.and_then(|bug| hex::decode(bug).ok()).unwrap_or_default();
         let signature = OutbreakSignature { program: self.built.digest, bug };
-        Exploit { service: self.built.name.clone(), name, bugs, signature, variants }
+        let (service, released) = (self.built.name.clone(), bugs.clone());
+        Exploit { service, name, bugs, released, signature, variants }
     }
 }
 
@@ -298,14 +327,24 @@ fn compile_server(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A folder's files, in order of name. A folder that is missing has none.
-fn read_all(folder: &Path, prefix: &str) -> Result<Vec<Input>> {
-    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    let files: BTreeSet<_> = files.filter(|path| path.is_file()).collect();
-    let read = |path: &PathBuf| {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let name = format!("{prefix}/{}", path.file_name().unwrap_or_default().display());
-        Ok(Input { name, bytes: bytes.into(), needs: Vec::new() })
-    };
-    files.iter().map(read).collect()
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn every_bug_that_a_variant_trips_is_released_even_if_another_name_covers_it() {
+        let scratch = tempfile::tempdir().unwrap();
+        let inputs = Inputs::load(&[], &["keystore"].into(), scratch.path()).unwrap();
+        let exploit =
+            inputs.planted("keystore", "expired-lease", &mut StdRng::seed_from_u64(1)).unwrap();
+        let Variants::Files { seen, unseen } = &exploit.variants else { unreachable!() };
+        let all = || seen.iter().chain(unseen);
+        let tripped =
+            BTreeSet::from_iter(all().flat_map(|it| inputs.0["keystore"].trips(&it.bytes)));
+        let needed = BTreeSet::from_iter(all().flat_map(|it| it.needs.clone()));
+        assert!(tripped.len() > needed.len(), "some name must be covered by another");
+        assert_eq!(exploit.released, Vec::from_iter(tripped));
+    }
 }
