@@ -184,7 +184,7 @@ pub struct Attacks {
     pub unchecked: u64,
 }
 
-/// The requests that went to real servers. An attack counts once its deadline has passed.
+/// The requests that went to real servers. An attack counts once its server is armed, or should be.
 #[derive(Debug, Default, Serialize)]
 pub struct Servers {
     pub hosts: usize,
@@ -291,7 +291,7 @@ impl fmt::Display for Outcome {
             let (dropped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
             writeln!(
                 f,
-                "real servers: {hosts}, which dropped {dropped} of {} attacks after the deadline, and answered \
+                "real servers: {hosts}, which dropped {dropped} of {} attacks once armed, and answered \
                  {answered} of {} other clients",
                 attacks.sent, legit.sent
             )?;

@@ -62,7 +62,7 @@ pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Ver
     attacks
 }
 
-/// A real server must drop every attack once the outbreak's deadline has passed. If its host became immune
+/// A real server must drop every attack once it has said that it is armed, or the outbreak's deadline has passed. If its host became immune
 /// later than that, it has [`ARMED_WITHIN`].
 pub fn servers(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Verdict) -> Servers {
     let (mut servers, mut hosts) = (Servers::default(), HashSet::new());
@@ -75,7 +75,9 @@ pub fn servers(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Verdict) -> 
         };
         let due = outbreaks.iter().find(|it| it.id == id).and_then(|outbreak| {
             let immune_at = outbreak.immune_at(facts, call.host)?;
-            Some((immune_at + ARMED_WITHIN).max(outbreak.start + IMMUNE_WITHIN))
+            let armed_at = facts.armed.get(&(id, call.host)).copied().flatten();
+            let due = (immune_at + ARMED_WITHIN).max(outbreak.start + IMMUNE_WITHIN);
+            Some(armed_at.map_or(due, |at| at.clamp(immune_at, due)))
         });
         if due.is_some_and(|due| at >= due) && facts.faults.correct(call.host, at) {
             servers.attacks.sent += 1;

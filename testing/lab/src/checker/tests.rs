@@ -191,6 +191,14 @@ fn a_real_server_must_drop_every_attack_after_the_deadline_and_serve_every_other
         served(2999, attack, Reply::Allow, &[]);
         served(3000, attack, Reply::Allow, &[Deadline]);
     }
+    let (call, armed) = (
+        call(5, Purpose::Unseen(0), Reply::Allow),
+        Record::Armed { outbreak: 0, host: 5, reported: None, recorded: None },
+    );
+    TestHistory::new()
+        .at(1200, armed)
+        .at(1201, Record::Check { call: Call { live: true, ..call } })
+        .breaks(&[Deadline]);
     served(4000, Purpose::Legit, Reply::Block { entry: None, held: false }, &[NoFalseBlock]);
 }
 

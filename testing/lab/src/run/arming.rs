@@ -29,7 +29,7 @@ impl Machine {
     }
 
     /// Returns once `done` holds, or the scenario has been over for its `patience`.
-    pub async fn patiently<F: Future<Output = bool>>(&self, done: impl Fn() -> F) -> bool {
+    async fn patiently<F: Future<Output = bool>>(&self, done: impl Fn() -> F) -> bool {
         let mut give_up = Micros::MAX;
         while !done().await {
             if self.state.lock().finished {

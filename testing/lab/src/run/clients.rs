@@ -103,7 +103,7 @@ impl Machine {
     /// Probes a sample of guards from outside, to check the times that the hosts report themselves.
     pub async fn probe(self: Arc<Self>, outbreak: u32, over: Duration) {
         self.tasks.spawn(self.clone().watch_stragglers(outbreak));
-        self.tasks.spawn(self.clone().watch_servers(outbreak));
+        let arming = self.tasks.spawn(self.clone().watch_servers(outbreak));
         let exploit = &self.plan.exploits[outbreak as usize];
         let deadline = self.now() + micros(over) + 2 * SECOND;
         let rng = &mut self.local_rng("probes", outbreak as usize);
@@ -131,24 +131,11 @@ impl Machine {
         self.sleep_until(deadline).await;
         let mut hosts = self.sample(PROBED_AFTER, RunState::correct, rng);
         if self.plan.is_real(outbreak) {
-            // A guard that was shown a variant too soon would report it, and so overtake a slow detector.
-            let machine = &*self;
-            let is_over = move |&host: &HostId| {
-                machine.is_immune(host, outbreak) || !machine.state.lock().healthy(host)
-            };
-            let is_over = move || machine.fleet.layout.local().all(|host| is_over(&host));
-            if !self.patiently(move || async move { is_over() }).await {
-                return;
-            }
-            // The checker gives the server of a late host a second to be armed.
-            self.sleep_until(if self.now() > deadline + SECOND / 10 {
-                self.now() + SECOND
-            } else {
-                0
-            })
-            .await;
+            // A variant that came before the signature could be reported, and so overtake a slow detector.
+            _ = arming.await;
             // Each guard would start a sandbox during the next outbreak, so those wait for the last sweep.
             hosts = self.servers.hosts(&exploit.service);
+            hosts.retain(|&host| self.is_immune(host, outbreak));
         }
         sweep(hosts, |host| self.test_guard(host, outbreak, host)).await;
         if self.outside_faults {
@@ -244,7 +231,9 @@ impl Machine {
             let servers = self.servers.hosts(&traffic.service);
             let arrival = |rng: &mut StdRng| {
                 let (host, file) = (*servers.choose(rng)?, files.sample(rng));
-                self.state.lock().answers(host).then_some(())?;
+                // A queue for a slow server would hold up the next attack on it.
+                let is_free = self.servers.is_free(&traffic.service, host);
+                (is_free && self.state.lock().answers(host)).then_some(())?;
                 let input = self.inputs.legit(&traffic.service, file as usize - 1)?;
                 Some(self.clone().serve(host, input, detectors.contains(&host)))
             };

@@ -102,6 +102,10 @@ impl Servers {
         self.get(service, host).is_some_and(is_running)
     }
 
+    pub fn is_free(&self, service: &str, host: HostId) -> bool {
+        self.get(service, host).is_some_and(|it| it.running.try_lock().is_ok_and(|it| it.is_some()))
+    }
+
     fn get(&self, service: &str, host: HostId) -> Option<&Server> {
         self.all.get(service)?.get(&host)
     }
