@@ -64,7 +64,7 @@ impl Machine {
         self.record_at(at.max(healing.at), Record::CaughtUp { host });
         self.read(host, Depth::Needed).await;
         if let Some(&outbreak) = self.released().last() {
-            self.test_guard(host, outbreak, host).await;
+            self.test_host(host, outbreak, host, true).await;
         }
     }
 

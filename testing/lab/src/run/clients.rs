@@ -137,25 +137,30 @@ impl Machine {
             hosts = self.servers.hosts(&exploit.service);
             hosts.retain(|&host| self.is_immune(host, outbreak));
         }
-        sweep(hosts, |host| self.test_guard(host, outbreak, host)).await;
+        sweep(hosts, |host| self.test_host(host, outbreak, host, true)).await;
         if self.outside_faults {
             // Read the hosts' times now, because a power cut may erase them without warning.
             sweep(self.local(RunState::answers), |host| self.read(host, Depth::Needed)).await;
         }
     }
 
-    /// Sends a host one unseen variant of an outbreak, and one legitimate request for its service.
-    pub async fn test_guard(&self, host: HostId, outbreak: u32, number: u32) {
+    /// Sends a host one unseen variant of an outbreak, and one legitimate request for its service. They go
+    /// to its real server if it has one and `to_server` is set, and otherwise to its guard.
+    pub async fn test_host(&self, host: HostId, outbreak: u32, number: u32, to_server: bool) {
         let exploit = &self.plan.exploits[outbreak as usize];
-        let has_server = self.servers.is_running(&exploit.service, host);
-        let variant = exploit.unseen(number.into()).filter(|it| it.suits_guards || has_server);
+        let to_server = to_server && self.servers.is_running(&exploit.service, host);
+        let variant = exploit.unseen(number.into()).filter(|it| it.suits_guards || to_server);
         let variant = variant.map(|input| (Purpose::Unseen(outbreak), input));
         let legit = self.inputs.legit(&exploit.service, number as usize);
         for (purpose, input) in
             variant.into_iter().chain(legit.map(|input| (Purpose::Legit, input)))
         {
-            if self.state.lock().correct(host) {
+            if !self.state.lock().correct(host) {
+                return;
+            } else if to_server {
                 self.check(host, purpose, &input).await;
+            } else {
+                self.check_at_guard(host, purpose, &input).await;
             }
         }
     }

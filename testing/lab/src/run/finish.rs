@@ -80,7 +80,9 @@ impl Machine {
             for turn in (position..tests).step_by(hosts.len()) {
                 let variant = turn / outbreaks.len() as u32 * layout.machines() + layout.place;
                 let outbreak = outbreaks[turn as usize % outbreaks.len()];
-                self.test_guard(hosts[position as usize], outbreak, variant).await;
+                // The servers of an outbreak that attacked a detector take few attacks a second, and have a sweep of their own.
+                let to_server = !self.plan.is_real(outbreak);
+                self.test_host(hosts[position as usize], outbreak, variant, to_server).await;
             }
         };
         sweep((0..hosts.len() as u32).collect(), test).await;
@@ -93,9 +95,13 @@ impl Machine {
             let hosts = self.servers.hosts(&self.plan.exploits[outbreak as usize].service);
             let share =
                 (LAST_TESTS_OF_SERVERS * layout.local().len()).div_ceil(layout.hosts as usize);
-            for (turn, &host) in (0..).zip(hosts.iter().cycle().take(share)) {
-                self.test_guard(host, outbreak, turn * layout.machines() + layout.place).await;
-            }
+            let test = async |position: u32| {
+                for turn in (position..share as u32).step_by(hosts.len()) {
+                    let variant = turn * layout.machines() + layout.place;
+                    self.test_host(hosts[position as usize], outbreak, variant, true).await;
+                }
+            };
+            sweep((0..hosts.len() as u32).collect(), test).await;
         };
         sweep(self.released().into_iter().filter(|&it| self.plan.is_real(it)).collect(), test)
             .await;

@@ -76,8 +76,12 @@ impl Machine {
     pub async fn check(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
         match self.send_to_server(host, purpose, input).await {
             Some((_, call)) => call.reply,
-            None => self.post(host, Endpoint::Check, purpose, input).await,
+            None => self.check_at_guard(host, purpose, input).await,
         }
+    }
+
+    pub async fn check_at_guard(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
+        self.post(host, Endpoint::Check, purpose, input).await
     }
 
     /// Returns when the last message was sent, and the call. It is `None` if the host runs no such server.

@@ -12,6 +12,8 @@ use crate::history::HostId;
 
 /// By then, all that an input did has been counted.
 pub const SETTLED_AFTER: Duration = Duration::from_millis(1500);
+/// More than five stops a second are a flood. In one, the stop of a legitimate input could pass for the next attack's.
+pub const BETWEEN_ATTACKS: Duration = Duration::from_millis(400);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// That is three seconds, and more on a machine that is slow to answer.
 const LOOKS_MAX: u32 = 150;

@@ -21,7 +21,7 @@ use super::{BOOT_PATIENCE, Fleet, processes::Processes};
 use crate::history::HostId;
 use crate::inputs::{Input, Recipe};
 use client::{Client, Conversation};
-use counts::{Counts, SETTLED_AFTER};
+use counts::{BETWEEN_ATTACKS, Counts, SETTLED_AFTER};
 use launch::{Launch, Port};
 
 /// A server that takes longer than this over one input counts as broken.
@@ -220,6 +220,9 @@ impl Server {
         is_attack: bool,
         sent: &mut i64,
     ) -> io::Result<Served> {
+        if let Some(attacked) = running.attacked.filter(|_| is_attack) {
+            sleep(BETWEEN_ATTACKS.saturating_sub(attacked.elapsed())).await;
+        }
         let first = self.play(running, input, || *sent = crate::wall_us()).await?;
         let lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count();
         let is_stopped = if self.recipe.answers_each_line {
