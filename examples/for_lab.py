@@ -1,6 +1,7 @@
 """Adds to a service's folder what the lab needs to run its server and attack it. docs/lab.md describes those files."""
 import shutil
 import struct
+import subprocess
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import islice
@@ -72,6 +73,9 @@ def write_settings(example: Protected) -> None:
 def write(example: Protected) -> None:
     """AddressSanitizer decides what is an attack and what is legitimate, as it does in a trial."""
     write_settings(example)
+    # Debugging data is most of each file, and every machine of a run gets a copy.
+    programs = [example.program, *(example.service / it for it in getattr(example.recipe, "LIBRARIES", []))]
+    subprocess.run(["strip", "--strip-debug", *programs], check=True)
     with Sanitized(example) as truth:
         for bug in example.bugs:
             variants = (up_to_the_fault(truth, it) for it in truth.variants(bug))

@@ -7,12 +7,19 @@ use anyhow::Result;
 use crate::scenario::{Action, Amount, Overrides, Scenario};
 use crate::{fleet, inputs, run, turnover};
 
+const BENCH_HOSTS: u32 = 2000;
+
 #[derive(clap::Subcommand)]
 pub enum CliCommand {
     /// Release a synthetic worm on a fleet on this machine, and measure the defense
     Demo(Fixed),
-    /// Run the fixed benchmark, and print time to immunity last
-    Bench(Fixed),
+    /// Time attacks on real servers until every host and server is protected, and print the worst last
+    Bench {
+        #[arg(value_enum, default_value = "depot")]
+        benchmark: Benchmark,
+        #[command(flatten)]
+        fixed: Fixed,
+    },
     /// Run fleets of real hosts, harm them, and check the promises
     #[command(subcommand)]
     Lab(Lab),
@@ -59,6 +66,16 @@ pub enum Lab {
     },
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Benchmark {
+    /// The four bugs of a small server that is built in
+    Depot,
+    /// The 17 bugs of nginx, Redis and OpenSSL, which `--packed` must supply
+    Servers,
+    /// Twenty small inputs that are handed to agents, so that only the fleet is timed
+    Fleet,
+}
+
 /// A scenario that is built in.
 #[derive(clap::Args)]
 pub struct Fixed {
@@ -90,8 +107,14 @@ impl CliCommand {
                 fit_worm(&mut scenario);
                 demo.run(scenario)
             }
-            Self::Bench(bench) => {
-                bench.run(bench.parse("bench", include_str!("../../scenarios/bench.toml"))?)
+            Self::Bench { benchmark, mut fixed } => {
+                fixed.overrides.hosts.get_or_insert(BENCH_HOSTS);
+                let text = match benchmark {
+                    Benchmark::Depot => include_str!("../../scenarios/real-depot.toml"),
+                    Benchmark::Servers => include_str!("../../scenarios/real-servers.toml"),
+                    Benchmark::Fleet => include_str!("../../scenarios/bench.toml"),
+                };
+                fixed.run(fixed.parse("bench", text)?)
             }
             Self::Lab(Lab::Up(up)) => fleet::up(up).map(|()| true),
             Self::Lab(Lab::Down { dir }) => fleet::down(&dir).map(|()| true),

@@ -150,17 +150,20 @@ pub enum Record {
     },
     Delivery(Delivery),
     /// At `t`, the host's real server had every signature that the host enforced, the outbreak's included.
-    /// The other times are when that server's last report, and then its recording, reached the agent.
     Armed {
         outbreak: u32,
         host: HostId,
-        reported: Option<Micros>,
-        recorded: Option<Micros>,
     },
     /// The lab gave up waiting for that.
     Unarmed {
         outbreak: u32,
         host: HostId,
+    },
+    /// At `t` the attacked detector's report reached its agent, and at `recorded` the recording did.
+    Report {
+        outbreak: u32,
+        host: HostId,
+        recorded: Micros,
     },
     Cores {
         samples: Vec<CoreSample>,
@@ -173,6 +176,16 @@ pub enum Record {
     },
     Rotation {
         error: Option<String>,
+    },
+    /// `cordon upgrade` was started at `t`.
+    Deploy {
+        took_us: Micros,
+        error: Option<String>,
+    },
+    /// What this machine's hosts have in their `data` at the end.
+    Disk {
+        eligible_max_kb: u64,
+        others_max_kb: u64,
     },
     Audit {
         problems: Vec<String>,
@@ -209,12 +222,32 @@ pub enum Record {
         busy_replies: u64,
         other: u64,
     },
+    LostServer(LostServer),
+    /// The run went on without this place, which had failed or gone silent. Its hosts count for nothing.
+    LeftOut {
+        place: u32,
+        why: String,
+    },
     /// This machine could not go on.
     Failed {
         error: String,
     },
     /// This machine's history is complete.
     Finished {},
+}
+
+/// A real server that would not start, or that broke. Its host is asked through its guard from then on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostServer {
+    pub service: String,
+    pub host: HostId,
+    pub why: String,
+}
+
+impl fmt::Display for LostServer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "host {}'s server of `{}` {}", self.host, self.service, self.why)
+    }
 }
 
 /// What a core can spend its time on. Sending counts as programs and the kernel.

@@ -63,6 +63,8 @@ pub struct Outcome {
     pub breaches: BTreeMap<Promise, Breaches>,
     /// The promises that are true in `promises` only because the run gave them no chance to break.
     pub untested: Vec<Promise>,
+    /// The servers and machines that the run had to do without.
+    pub losses: Vec<String>,
     pub catch_up_ms: CatchUp,
     pub legit: Legit,
     pub attacks: Attacks,
@@ -73,6 +75,7 @@ pub struct Outcome {
     pub signatures: usize,
     pub certificates: u64,
     pub epochs: usize,
+    pub deploys: Deploys,
     /// Whether the audit verified the certificates' seals. It needs a reachable quorum.
     pub audited: bool,
     pub run: Run,
@@ -190,6 +193,15 @@ pub struct Servers {
     pub hosts: usize,
     pub legit: Legit,
     pub attacks: Attacks,
+    /// The stopped faults whose requests could not be undone, as the hosts count them.
+    pub ran_on: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Deploys {
+    /// How long each `cordon upgrade` took that succeeded.
+    pub took_ms: Vec<f64>,
+    pub failures: Vec<String>,
 }
 
 /// The liars count `offered`, `answered` and `busy_replies`. The members count `received`, `queued`
@@ -222,6 +234,9 @@ pub struct Cost {
     pub member_peak_mb: f64,
     pub ordinary_peak_mb: f64,
     pub lab_peak_mb: f64,
+    /// The largest `data` of an eligible host, and of any other. Builds that the lab supplied are not in it.
+    pub eligible_disk_mb: f64,
+    pub others_disk_mb: f64,
     pub packets_per_host: f64,
     /// A bound on how wrong a time from another machine can be.
     pub clock_error_ms: f64,
@@ -271,6 +286,9 @@ impl fmt::Display for Outcome {
             writeln!(f, "BROKEN: {promise:?}, {} times", breaches.count)?;
             breaches.first.iter().try_for_each(|text| writeln!(f, "  {text}"))?;
         }
+        if let [first, ..] = &self.losses[..] {
+            writeln!(f, "SERVERS OR MACHINES LOST: {}. The first: {first}", self.losses.len())?;
+        }
         if self.held() {
             writeln!(
                 f,
@@ -287,13 +305,27 @@ impl fmt::Display for Outcome {
             let CatchUp { hosts, max, .. } = self.catch_up_ms;
             writeln!(f, "time to catch up: {} (the slowest of {hosts} returns)", words(max))?;
         }
-        if let Servers { hosts: hosts @ 1.., legit, attacks } = &self.servers {
-            let (dropped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
+        if let Servers { hosts: hosts @ 1.., legit, attacks, ran_on } = &self.servers {
+            let (stopped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
             writeln!(
                 f,
-                "real servers: {hosts}, which dropped {dropped} of {} attacks once armed, and answered \
+                "real servers: {hosts}, which stopped {stopped} of {} attacks once armed, and answered \
                  {answered} of {} other clients",
                 attacks.sent, legit.sent
+            )?;
+            if *ran_on > 0 {
+                writeln!(f, "requests that ran on after their fault was stopped: {ran_on}")?;
+            }
+        }
+        self.deploys.failures.iter().try_for_each(|it| writeln!(f, "A DEPLOY FAILED: {it}"))?;
+        if let Some(slowest) = self.deploys.took_ms.iter().copied().reduce(f64::max) {
+            let Cost { ordinary_peak_mb, member_peak_mb, others_disk_mb, .. } = self.cost;
+            writeln!(
+                f,
+                "deploys: {}, the slowest in {}; the most memory: {member_peak_mb:.0} MB for a member and \
+                 {ordinary_peak_mb:.0} for another host; the most disk: {others_disk_mb:.0} MB for one that is not eligible",
+                self.deploys.took_ms.len(),
+                words(Some(slowest))
             )?;
         }
         writeln!(f, "hosts infected: {} of {}", self.infected, self.hosts)?;

@@ -25,6 +25,8 @@ pub struct Breakdown {
     run: Run,
     cores: u32,
     clock_error_ms: f64,
+    /// How many servers and machines the run had to do without.
+    losses: usize,
     /// What all cores did before the first outbreak.
     before: Option<Load>,
     /// Those that were neither excused nor covered already.
@@ -97,6 +99,7 @@ impl Breakdown {
             run: outcome.run.clone(),
             cores: outcome.cost.cores,
             clock_error_ms: outcome.cost.clock_error_ms,
+            losses: outcome.losses.len(),
             before: all.first().and_then(|first| cores.of_all(facts.began, first.start)),
             outbreaks: timed.collect(),
         }

@@ -243,6 +243,13 @@ impl fmt::Display for Breakdown {
             self.cores,
             self.outbreaks.len()
         )?;
+        if self.losses > 0 {
+            writeln!(
+                f,
+                "Servers or machines that were lost: {}. result.json lists them.",
+                self.losses
+            )?;
+        }
         self.tables().iter().try_for_each(|table| write!(f, "\n{table}"))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::facts::Facts;
 use crate::history::{Counters, Micros, Record, SECOND};
-use crate::outcome::{Cost, Junk, millis, round};
+use crate::outcome::{Cost, Deploys, Junk, millis, round};
 
 /// One machine's CPU readings. Each has a time, the lab's CPU time and the hosts' CPU time.
 type Readings = Vec<(Micros, u64, u64)>;
@@ -28,6 +28,10 @@ pub fn cost(facts: &Facts) -> Cost {
                 cost.member_peak_mb = cost.member_peak_mb.max(megabytes(*member_kb));
                 cost.ordinary_peak_mb = cost.ordinary_peak_mb.max(megabytes(*ordinary_kb));
                 cost.lab_peak_mb = cost.lab_peak_mb.max(megabytes(*lab_kb));
+            }
+            Record::Disk { eligible_max_kb, others_max_kb } => {
+                cost.eligible_disk_mb = cost.eligible_disk_mb.max(megabytes(*eligible_max_kb));
+                cost.others_disk_mb = cost.others_disk_mb.max(megabytes(*others_max_kb));
             }
             Record::Counters { members, ordinary } => {
                 add(&mut cost.member_counters, members);
@@ -102,6 +106,23 @@ pub fn junk(facts: &Facts, cost: &Cost) -> Junk {
         }
     }
     junk
+}
+
+pub fn deploys(facts: &Facts) -> Deploys {
+    let mut deploys = Deploys::default();
+    for line in facts.lines {
+        match &line.record {
+            Record::Deploy { error: Some(error), .. } => deploys.failures.push(error.clone()),
+            Record::Deploy { took_us, .. } => deploys.took_ms.push(millis(*took_us)),
+            _ => {}
+        }
+    }
+    deploys
+}
+
+pub fn ran_on(cost: &Cost) -> u64 {
+    let both = [&cost.member_counters, &cost.ordinary_counters];
+    both.map(|counters| total(counters, "outcome=\"ran_on") as u64).iter().sum()
 }
 
 fn add(sum: &mut Counters, more: &Counters) {

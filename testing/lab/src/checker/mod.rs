@@ -14,7 +14,7 @@ mod verdict;
 
 use crate::facts::Facts;
 use crate::history::{FaultKind, HostId, Record};
-use crate::outcome::{Outcome, Promise};
+use crate::outcome::{Outcome, Promise, Servers};
 pub use catch_up::CATCH_UP_WITHIN;
 pub use outbreaks::{IMMUNE_WITHIN, Outbreak, SLOWEST_LISTED};
 use verdict::Verdict;
@@ -37,7 +37,10 @@ pub fn check(facts: &Facts) -> Outcome {
         catch_up_ms: catch_up::check(facts, verdict),
         legit: clients::no_false_block(facts, verdict),
         attacks: clients::variants_blocked(facts, &outbreaks, verdict),
-        servers: clients::servers(facts, &outbreaks, verdict),
+        servers: Servers {
+            ran_on: costs::ran_on(&cost),
+            ..clients::servers(facts, &outbreaks, verdict)
+        },
         infected: (0..facts.run.hosts).filter(infected).count(),
         busy_replies: clients::explicit_busy(facts, verdict) + junk.busy_replies,
         junk_sent: junk.offered,
@@ -46,7 +49,9 @@ pub fn check(facts: &Facts) -> Outcome {
         promises: Promise::ALL.map(|p| (p, verdict.holds(p))).into(),
         breaches: verdict.take(),
         untested: Vec::new(),
+        losses: facts.lines.iter().filter_map(|line| loss(&line.record)).collect(),
         run: facts.run.clone(),
+        deploys: costs::deploys(facts),
         epochs: facts.faults.committees.len(),
         audited: facts.lines.iter().any(|line| matches!(line.record, Record::Audit { .. })),
         junk,
@@ -56,6 +61,14 @@ pub fn check(facts: &Facts) -> Outcome {
         |promise: &Promise| outcome.promises[promise] && !was_tested(*promise, facts, &outcome);
     outcome.untested = Promise::ALL.into_iter().filter(is_untested).collect();
     outcome
+}
+
+fn loss(record: &Record) -> Option<String> {
+    match record {
+        Record::LostServer(server) => Some(server.to_string()),
+        Record::LeftOut { place, why } => Some(format!("place {place} was left out: {why}")),
+        _ => None,
+    }
 }
 
 /// Whether the run held anything that could have broken `promise`.

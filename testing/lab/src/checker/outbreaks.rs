@@ -324,14 +324,9 @@ impl<'a> Outbreak<'a> {
                 reached.entry(stage).or_default().push(millis((at - self.start).max(0)));
             }
         }
-        let report =
-            facts.reports.get(&(self.id, self.first_reporter())).filter(|_| self.is_real());
-        for &(stage, at) in report.into_iter().flatten() {
-            // An earlier time is of another report, and a server may report again while it waits.
-            let evidence_ms = reached.get("detected").map_or(f64::MAX, |times: &Vec<_>| times[0]);
-            let ms =
-                at.map(|at| millis(at - self.start)).filter(|ms| (0.0..=evidence_ms).contains(ms));
-            reached.extend(ms.map(|ms| (stage, vec![ms])));
+        let report = facts.reports.get(&(self.id, self.first_reporter())).into_iter().flatten();
+        for (stage, &at) in ["reported", "recorded"].into_iter().zip(report) {
+            reached.insert(stage, vec![millis((at - self.start).max(0))]);
         }
         let deciding = |(stage, times): (&str, Vec<f64>)| {
             let by_quorum = ["admitted", "prevoted", "precommitted"].contains(&stage);

@@ -191,10 +191,8 @@ fn a_real_server_must_drop_every_attack_after_the_deadline_and_serve_every_other
         served(2999, attack, Reply::Allow, &[]);
         served(3000, attack, Reply::Allow, &[Deadline]);
     }
-    let (call, armed) = (
-        call(5, Purpose::Unseen(0), Reply::Allow),
-        Record::Armed { outbreak: 0, host: 5, reported: None, recorded: None },
-    );
+    let (call, armed) =
+        (call(5, Purpose::Unseen(0), Reply::Allow), Record::Armed { outbreak: 0, host: 5 });
     TestHistory::new()
         .at(1200, armed)
         .at(1201, Record::Check { call: Call { live: true, ..call } })
@@ -205,7 +203,7 @@ fn a_real_server_must_drop_every_attack_after_the_deadline_and_serve_every_other
 #[test]
 fn an_outbreak_ends_when_the_last_real_server_is_armed() {
     let armed = |ms, broken: &[Promise]| {
-        let record = Record::Armed { outbreak: 0, host: 5, reported: None, recorded: None };
+        let record = Record::Armed { outbreak: 0, host: 5 };
         TestHistory::new().at(ms, record).breaks(broken).outbreaks[0].protected_ms
     };
     assert_eq!(armed(1160, &[]), Some(170.0));
@@ -225,9 +223,9 @@ fn the_breakdown_has_each_phase_its_limit_and_the_cause_of_the_last() {
         Record::Detection { call, .. } => call.live = true,
         _ => {}
     });
-    let (reported, recorded) = (Some(1003 * MS), Some(1005 * MS));
-    history.at(1141, Record::Armed { outbreak: 0, host: 4, reported, recorded });
-    history.at(1300, Record::Armed { outbreak: 0, host: 5, reported: None, recorded: None });
+    history.at(1003, Record::Report { outbreak: 0, host: 4, recorded: 1005 * MS });
+    history.at(1141, Record::Armed { outbreak: 0, host: 4 });
+    history.at(1300, Record::Armed { outbreak: 0, host: 5 });
     history.at(0, Record::Ready { cores: 1 });
     // The first machine is idle. The second runs programs until 1.1 s, and then loses its time to its hypervisor.
     for (place, before, after) in [(0, 4, 4), (1, 0, 5)] {

@@ -30,8 +30,8 @@ pub struct Facts<'a> {
     pub deliveries: HashMap<(u32, HostId), &'a Delivery>,
     /// By outbreak and host: when its real server was armed, or `None` if the lab gave up waiting.
     pub armed: HashMap<(u32, HostId), Option<Micros>>,
-    /// The same for the stages of that server's last report.
-    pub reports: HashMap<(u32, HostId), [(&'static str, Option<Micros>); 2]>,
+    /// The same for when an attacked detector's report, and then its recording, reached the agent.
+    pub reports: HashMap<(u32, HostId), [Micros; 2]>,
 }
 
 impl<'a> Facts<'a> {
@@ -54,12 +54,13 @@ impl<'a> Facts<'a> {
                 }
                 Record::Check { call } => checks.push((line.t, call)),
                 Record::Delivery(it) => drop(deliveries.insert((it.outbreak, it.host), it)),
-                &Record::Armed { outbreak, host, reported, recorded } => {
-                    armed.insert((outbreak, host), Some(line.t));
-                    reports
-                        .insert((outbreak, host), [("reported", reported), ("recorded", recorded)]);
+                &Record::Armed { outbreak, host } => {
+                    _ = armed.insert((outbreak, host), Some(line.t))
                 }
-                &Record::Unarmed { outbreak, host } => drop(armed.insert((outbreak, host), None)),
+                &Record::Report { outbreak, host, recorded } => {
+                    reports.entry((outbreak, host)).or_insert([line.t, recorded]);
+                }
+                &Record::Unarmed { outbreak, host } => _ = armed.insert((outbreak, host), None),
                 _ => {}
             }
         }

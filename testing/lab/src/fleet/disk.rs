@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
@@ -51,6 +52,12 @@ pub fn harm(
     };
     file.set_len(kept)?;
     Ok(kept.min(synced))
+}
+
+/// The space that a file or folder takes.
+pub fn kilobytes(path: &Path) -> u64 {
+    let inside = fs::read_dir(path).into_iter().flatten().flatten().map(|it| kilobytes(&it.path()));
+    path.metadata().map_or(0, |it| it.blocks() / 2) + inside.sum::<u64>()
 }
 
 #[cfg(test)]

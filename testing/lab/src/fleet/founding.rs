@@ -58,7 +58,11 @@ pub fn found(
             KeyFolder::at(&folder).create(&identity, first_term)?;
         }
         let (data, api) = (layout.data(host), api.socket(host));
-        let config = Config { keys: folder, data, api, host: Some(host), ..common.clone() };
+        let mut config = Config { keys: folder, data, api, host: Some(host), ..common.clone() };
+        // Among many builds, what a host fetches for itself is what is being tested.
+        if !scenario.copies.names.is_empty() && !scenario.is_eligible(host) {
+            config.modules.clear();
+        }
         write_toml(&layout.config(host), &config)
     })?;
     let chain = Chain::new(Arc::new(roster), Arc::new(Ed25519));

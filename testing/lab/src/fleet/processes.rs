@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
@@ -91,6 +91,11 @@ impl Processes {
         };
         self.wait_for_killed();
         self.parents.install(|| hosts.par_iter().try_for_each(start))
+    }
+
+    /// Runs a command to its end, at these processes' priority and not at the lab's.
+    pub fn run(&self, command: &mut Command) -> std::io::Result<Output> {
+        self.parents.install(|| command.output())
     }
 
     pub fn pid(&self, host: HostId) -> Option<u32> {

@@ -1,5 +1,6 @@
 //! The requests that the lab sends, each with the bugs that it really trips.
 
+pub mod copies;
 mod input;
 mod pack;
 mod recipe;
@@ -148,8 +149,9 @@ impl Inputs {
     /// is unpacked into `scratch`.
     pub fn load(dirs: &[PathBuf], named: &BTreeSet<&str>, scratch: &Path) -> Result<Self> {
         let mut inputs = Self(BTreeMap::new());
-        for dir in dirs {
-            inputs.add(dir.clone(), scratch)?;
+        let load = |dir: &PathBuf| Service::load(dir.clone(), scratch);
+        for service in dirs.par_iter().map(load).collect::<Result<Vec<_>>>()? {
+            inputs.add(service)?;
         }
         let warnings = inputs.0.values().flat_map(|service| &service.built.warnings);
         warnings.for_each(|warning| eprintln!("warning: {warning}"));
@@ -158,7 +160,7 @@ impl Inputs {
             let is_server = *name == depot::SERVICE.name;
             let service = cordon_fixtures::service(name).or(is_server.then_some(&depot::SERVICE));
             let service = service.with_context(|| {
-                format!("no service is called `{name}`: add its folder to `services`")
+                format!("no service is called `{name}`: add its folder to `services`, or give `--packed`")
             })?;
             let folder = service.unpack(&scratch.join("fixtures"));
             let folder = folder.context("cannot unpack the built-in services")?;
@@ -170,18 +172,15 @@ impl Inputs {
                     "cannot build `{name}` here: give `--service` a built copy of its folder, as `cordon lab pack` makes"
                 )
             };
-            inputs.add(folder, scratch).with_context(advice)?;
+            inputs.add(Service::load(folder, scratch).with_context(advice)?)?;
         }
         Ok(inputs)
     }
 
-    fn add(&mut self, dir: PathBuf, scratch: &Path) -> Result<()> {
-        let (built, recipe) = (pack::build(&dir)?, Recipe::read(&dir)?.map(Arc::new));
-        let name = built.name.clone();
+    fn add(&mut self, service: Service) -> Result<()> {
+        let name = service.built.name.clone();
         ensure!(!self.0.contains_key(&name), "two services are called `{name}`: rename one");
-        let program = Program::load(&built.path, &scratch.join("code"))?;
-        let legit = read_all(&dir.join("legit"), &format!("{name}/legit"))?;
-        self.0.insert(name, Service { dir, built, program, legit, recipe });
+        self.0.insert(name, service);
         Ok(())
     }
 
@@ -270,6 +269,13 @@ impl Inputs {
 }
 
 impl Service {
+    fn load(dir: PathBuf, scratch: &Path) -> Result<Self> {
+        let (built, recipe) = (pack::build(&dir)?, Recipe::read(&dir)?.map(Arc::new));
+        let program = Program::load(&built.path, &scratch.join("code"))?;
+        let legit = read_all(&dir.join("legit"), &format!("{}/legit", built.name))?;
+        Ok(Self { dir, built, program, legit, recipe })
+    }
+
     /// Fills in what an attack needs, and returns every bug that it trips.
     fn name(&self, input: &mut Input) -> Vec<String> {
         let outcome = self.program.detect_request(&input.bytes).unwrap_or_default();

@@ -1,7 +1,7 @@
 //! Records when this machine's real servers were armed against an outbreak, and when a detector's
 //! report reached its agent.
 //!
-//! The agents note these times themselves, so the lab asks only after the work is done.
+//! The agents note these times themselves, so the lab need not ask often.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,10 +68,29 @@ impl Machine {
         let servers = self.fleet.api.status(host).await?.servers;
         let server = servers.into_iter().find(|it| it.service == *service)?;
         (server.signatures >= enforced).then_some(())?;
-        let at = |wall_us| self.link.recorder.clock.at(wall_us);
-        let (reported, recorded) = (server.reported_at_us.map(at), server.recorded_at_us.map(at));
-        let armed = server.armed_at_us.map_or_else(|| self.now(), at);
-        self.record_at(armed, Record::Armed { outbreak, host, reported, recorded });
+        let armed =
+            server.armed_at_us.map_or_else(|| self.now(), |it| self.link.recorder.clock.at(it));
+        self.record_at(armed, Record::Armed { outbreak, host });
         Some(())
+    }
+
+    /// Waits for a detector's first report after the wall time `since_us`. An agent shows only its server's
+    /// latest, and one attack can cause several, so this cannot wait until the work is done.
+    pub async fn watch_detector(&self, host: HostId, outbreak: u32, since_us: i64) {
+        let service = &self.plan.exploits[outbreak as usize].service;
+        let report = || async {
+            let servers = self.fleet.api.status(host).await?.servers;
+            let server = servers.into_iter().find(|it| it.service == *service)?;
+            let times = [server.reported_at_us?, server.recorded_at_us?];
+            [since_us, times[0], times[1]].is_sorted().then_some(times)
+        };
+        // It looks less and less often, since the search has begun or is waiting for another.
+        for pause_ms in (0..10).map(|step| 4 << step) {
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+            if let Some(times) = report().await {
+                let [reported, recorded] = times.map(|it| self.link.recorder.clock.at(it));
+                return self.record_at(reported, Record::Report { outbreak, host, recorded });
+            }
+        }
     }
 }

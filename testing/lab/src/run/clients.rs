@@ -13,7 +13,9 @@ use super::clock::micros;
 use super::machine::Machine;
 use super::reader::{Depth, sweep};
 use super::state::{Harm, RunState};
-use crate::history::{Call, Cause, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND};
+use crate::history::{
+    Call, Cause, FaultKind, HostId, LostServer, Micros, Purpose, Record, Reply, SECOND,
+};
 use crate::inputs::Input;
 use crate::scenario::event;
 
@@ -66,20 +68,37 @@ impl Machine {
     }
 
     /// Sends one attack to a detector's server. The outbreak's clock runs whatever the server does with it.
-    async fn attack_detector(&self, host: HostId, outbreak: u32, input: &Input) {
+    async fn attack_detector(self: &Arc<Self>, host: HostId, outbreak: u32, input: &Input) {
         let is_covered =
             !input.needs.is_empty() && self.enforces(host, input.service(), &input.needs);
         let reply = if is_covered { Reply::Covered { entry: None } } else { Reply::Reported };
-        match self.send_to_server(host, Purpose::Outbreak(outbreak), input).await {
+        match self.send_to_detector(host, outbreak, input).await {
             Some((sent, call)) => {
                 let (call, needs) = (Call { reply, ..call }, input.needs.clone());
                 self.record_at(sent, Record::Detection { call, needs });
             }
             None => {
-                let error = format!("host {host}'s detector of `{}` is gone", input.service());
-                self.record(Record::Failed { error });
+                let (service, why) =
+                    (input.service().into(), format!("was gone, so {} was not sent", input.name));
+                self.record(Record::LostServer(LostServer { service, host, why }));
             }
         }
+    }
+
+    async fn send_to_detector(
+        self: &Arc<Self>,
+        host: HostId,
+        outbreak: u32,
+        input: &Input,
+    ) -> Option<(Micros, Call)> {
+        let watch = |since_us| {
+            let machine = self.clone();
+            if !self.is_immune(host, outbreak) {
+                self.tasks
+                    .spawn(async move { machine.watch_detector(host, outbreak, since_us).await });
+            }
+        };
+        self.send_to_server(host, Purpose::Outbreak(outbreak), input, watch).await
     }
 
     /// Acts as a well-behaved detector: it retries for as long as the host is busy or unavailable,
@@ -200,7 +219,7 @@ impl Machine {
     async fn attack_host(self: Arc<Self>, step: usize, host: HostId, variant: u64, detects: bool) {
         let outbreak = self.plan.outbreaks[step].start;
         let input = self.plan.exploits[outbreak as usize].seen(variant);
-        if detects && self.is_caught_by_server(host, Purpose::Outbreak(outbreak), &input).await {
+        if detects && self.is_caught_by_server(host, outbreak, &input).await {
             return;
         }
         if !self.check(host, Purpose::Outbreak(outbreak), &input).await.may_pass() {
@@ -215,8 +234,13 @@ impl Machine {
     }
 
     /// A detector's server drops an attack and reports it, with no help from the lab.
-    async fn is_caught_by_server(&self, host: HostId, purpose: Purpose, input: &Input) -> bool {
-        let call = self.send_to_server(host, purpose, input).await;
+    async fn is_caught_by_server(
+        self: &Arc<Self>,
+        host: HostId,
+        outbreak: u32,
+        input: &Input,
+    ) -> bool {
+        let call = self.send_to_detector(host, outbreak, input).await;
         let Some((sent, call)) = call.filter(|it| !it.1.reply.may_pass()) else { return false };
         let call = Call { reply: Reply::Reported, ..call };
         self.record_at(sent, Record::Detection { call, needs: input.needs.clone() });

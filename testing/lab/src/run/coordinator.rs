@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::task::spawn_blocking;
 
 use super::clock::micros;
-use super::link::{GIVE_UP_AFTER, LOST_AFTER};
+use super::link::{JOIN_WITHIN, LOST_AFTER};
 use super::machine::Machine;
 use super::observations::Observations;
 use super::progress::Progress;
@@ -22,6 +22,10 @@ use crate::inputs::{Exploit, Fixture};
 use crate::scenario::{Action, Transition, event::Backlog};
 
 const TICK: Micros = 5_000;
+/// Without `--outside-faults`, a machine that is silent for this long has failed.
+const SILENT_MAX: Micros = 90 * SECOND;
+/// A run goes on without a machine that has failed, if it keeps this many for each that it loses.
+const MACHINES_PER_FAILURE: usize = 10;
 /// A backlog hands out at most this many entries before it waits for them.
 const WAVE_MAX: u32 = 250;
 const WAVE_PATIENCE: Micros = 60 * SECOND;
@@ -34,6 +38,8 @@ pub struct Coordinator {
     /// This copy runs a little ahead of the machine's own, because events are announced early.
     state: RunState,
     lost: BTreeSet<u32>,
+    /// Those of the lost that have failed. They never come back.
+    left_out: BTreeSet<u32>,
     detected: BTreeSet<u32>,
     /// The run's time at which the scenario's clock read zero. A backlog moves it forward.
     zero: Micros,
@@ -44,11 +50,12 @@ impl Coordinator {
     pub fn new(machine: Arc<Machine>) -> Self {
         let (state, progress) = (RunState::new(machine.scenario.hosts), Progress::new());
         let (lost, detected) = (BTreeSet::new(), BTreeSet::new());
-        Self { machine, state, lost, detected, zero: 0, progress }
+        Self { machine, state, lost, left_out: BTreeSet::new(), detected, zero: 0, progress }
     }
 
-    /// Runs the whole scenario, and returns when every machine's history has arrived.
-    pub async fn coordinate(mut self) -> Result<()> {
+    /// Runs the whole scenario, and returns when every machine's history has arrived. It gives the
+    /// places that it had to leave out.
+    pub async fn coordinate(mut self) -> Result<Vec<u32>> {
         let machine = self.machine.clone();
         self.begin().await?;
         let (mut last_transition, mut last_deadline) = (self.zero, self.zero);
@@ -89,7 +96,10 @@ impl Coordinator {
         }
         // The last readings may have revealed more confirmed signatures.
         self.await_ordering().await?;
-        self.audit().await
+        self.progress.say("auditing the log");
+        self.audit().await?;
+        self.progress.say("checking the history");
+        Ok(self.left_out.into_iter().collect())
     }
 
     /// Waits until these outbreaks, and every detection that was accepted, are in the log.
@@ -152,20 +162,40 @@ impl Coordinator {
             let peers = machine.link.peers.lock();
             (1..peers.len()).filter(|&place| peers[place].heard.is_none()).collect()
         };
-        let give_up = machine.now() + micros(GIVE_UP_AFTER);
-        while !absent().is_empty() {
+        let places = |places: &[usize]| {
+            format!("{} places, such as {:?}", places.len(), &places[..places.len().min(8)])
+        };
+        let (give_up, mut shown) = (machine.now() + micros(JOIN_WITHIN), machine.now());
+        let mut is_due =
+            || (machine.now() - shown > 10 * SECOND).then(|| shown = machine.now()).is_some();
+        while let absent @ [_, ..] = &absent()[..] {
             ensure!(
                 machine.now() < give_up,
-                "places {:?} never joined: start the run there",
-                absent()
+                "{} never joined: start the run there",
+                places(absent)
             );
+            if is_due() {
+                machine.say(&format!("waiting for {} to join", places(absent)));
+            }
             self.wait_until(machine.now() + TICK, |_| false).await?;
         }
         self.progress.say(&format!("starting {} hosts", scenario.hosts));
         self.announce(RunEvent::Boot);
-        let ready =
-            |s: &Observations| s.ready.len() == machines as usize && !s.view.leaders.is_empty();
-        self.wait_until(Micros::MAX, ready).await?;
+        loop {
+            let (ready, has_leaders) = {
+                let seen = machine.link.recorder.observations();
+                (&seen.ready | &self.lost, !seen.view.leaders.is_empty())
+            };
+            let starting = Vec::from_iter(
+                (0..machines).filter(|it| !ready.contains(it)).map(|it| it as usize),
+            );
+            if starting.is_empty() && has_leaders {
+                break;
+            } else if is_due() {
+                machine.say(&format!("waiting for {} to be ready", places(&starting)));
+            }
+            self.wait_until(machine.now() + TICK, |_| false).await?;
+        }
         self.announce(RunEvent::Begin);
         self.zero = machine.now() + self.lead_time();
         machine.record_at(self.zero, Record::Began {});
@@ -187,7 +217,17 @@ impl Coordinator {
         }
         let selector = HostSelector { scenario: &machine.scenario, state: &self.state, step };
         let hosts = match (action, &machine.plan.attacked[step]) {
-            (Action::Outbreak(it), Some(detectors)) => selector.among(detectors, it.reporters),
+            (Action::Outbreak(it), Some(detectors)) => {
+                let (mut detectors, seen) =
+                    (detectors.clone(), machine.link.recorder.observations());
+                let lost = seen
+                    .lost_servers
+                    .iter()
+                    .filter(|lost| it.service.as_ref() == Some(&lost.service));
+                lost.for_each(|lost| _ = detectors.remove(&lost.host));
+                drop(seen);
+                selector.among(&detectors, it.reporters)
+            }
             _ => selector.select(),
         };
         self.progress.step(action, hosts.len());
@@ -198,7 +238,14 @@ impl Coordinator {
                 let machine = machine.clone();
                 self.machine.tasks.spawn(async move {
                     machine.sleep_until(at).await;
-                    rotate(&machine).await;
+                    machine.rotate().await;
+                });
+            }
+            Action::Deploy(deploy) => {
+                let (machine, service) = (machine.clone(), deploy.service.clone());
+                self.machine.tasks.spawn(async move {
+                    machine.sleep_until(at).await;
+                    machine.deploy(step, &service).await;
                 });
             }
             Action::Backlog(backlog) => {
@@ -267,7 +314,7 @@ impl Coordinator {
             }
             for _ in share(backlog.rotations, wave)..share(backlog.rotations, wave + 1) {
                 let epoch = self.state.view.epoch;
-                rotate(&machine).await;
+                machine.rotate().await;
                 let seated = |observations: &Observations| observations.view.epoch > epoch;
                 let seated = self.wait_until(machine.now() + WAVE_PATIENCE, seated).await?;
                 ensure!(
@@ -302,9 +349,7 @@ impl Coordinator {
     fn tick(&mut self) -> Result<()> {
         let machine = self.machine.clone();
         let mut observations = machine.link.recorder.observations();
-        if let Some(failure) = observations.failure.take() {
-            bail!("{failure}");
-        }
+        let failures = std::mem::take(&mut observations.failures);
         if observations.view != self.state.view
             || !observations.unordered.iter().eq(self.state.unordered.iter())
         {
@@ -328,7 +373,29 @@ impl Coordinator {
         }
         self.progress.show(&self.state, &observations);
         drop(observations);
+        failures.into_iter().try_for_each(|(place, why)| self.leave_out(place, why))?;
         self.check_machines()
+    }
+
+    /// Goes on without a machine, so that a large run still yields its times. Nothing is known of that
+    /// machine's hosts, so they count as lost from the start, and the run counts as not made.
+    fn leave_out(&mut self, place: u32, why: String) -> Result<()> {
+        if !self.left_out.insert(place) {
+            return Ok(());
+        }
+        let (machine, layout) = (self.machine.clone(), &self.machine.fleet.layout);
+        let may_go_on = self.left_out.len() * MACHINES_PER_FAILURE <= layout.machines() as usize;
+        ensure!(may_go_on && place > 0, "at place {place}: {why}");
+        let (cause, hosts) = (Cause::Machine(place), layout.hosts_at(place));
+        machine.record_at(
+            0,
+            Record::Fault { cause, kind: FaultKind::Outside, hosts: hosts.clone().collect() },
+        );
+        self.progress.say(&format!("place {place} is left out: {why}"));
+        machine.record(Record::LeftOut { place, why });
+        self.lost.insert(place);
+        self.announce(RunEvent::Lost { place, hosts });
+        Ok(())
     }
 
     /// Notices machines that have gone silent or come back. Silence counts as a fault only with
@@ -340,8 +407,12 @@ impl Coordinator {
             (0..).zip(peers).filter_map(|(place, peer)| Some((place, peer.heard?)))
         {
             let silence = machine.now() - heard;
-            if !machine.outside_faults || self.zero == 0 {
-                ensure!(silence < micros(GIVE_UP_AFTER) / 3, "place {place} has gone silent");
+            if self.left_out.contains(&place) {
+                continue;
+            } else if !machine.outside_faults || self.zero == 0 {
+                if silence > SILENT_MAX {
+                    self.leave_out(place, "it has gone silent".into())?;
+                }
             } else if silence > LOST_AFTER && self.lost.insert(place) {
                 let (cause, hosts) = (Cause::Machine(place), machine.fleet.layout.hosts_at(place));
                 let kind = FaultKind::Outside;
@@ -369,19 +440,4 @@ impl Coordinator {
         self.state.apply(&event, &self.machine.scenario);
         self.machine.link.events.push(event);
     }
-}
-
-/// Has the operator rotate the committee. A failure is recorded, but breaks no promise by itself,
-/// because the committee may have no quorum.
-async fn rotate(machine: &Machine) {
-    // Hosts reply to the address that the operator used last, so only one session may run at a
-    // time.
-    static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
-    let _turn = TURN.lock().await;
-    if machine.state.lock().finished {
-        return;
-    }
-    let (config, asked) = (machine.fleet.layout.operator(), machine.now());
-    let rotated = crate::blocking(|| operator::rotate(&config)).await;
-    machine.record_at(asked, Record::Rotation { error: rotated.err().map(|e| format!("{e:#}")) });
 }

@@ -107,7 +107,10 @@ impl Executor {
         machine.fleet.boot().await?;
         self.mark_disks();
         self.meter.measure_idle();
-        machine.servers.start(&machine.fleet).await?;
+        machine.say("its hosts are ready");
+        machine.servers.start(&machine.fleet).await;
+        machine.record_lost_servers();
+        machine.say("its servers are ready");
         machine.record(Record::Ready { cores: crate::cores() as u32 });
         self.start_polling();
         Ok(())
@@ -158,7 +161,7 @@ impl Executor {
             Action::Outbreak(_) | Action::Backlog(_) | Action::Rotate(_) => {
                 return self.mark_disks();
             }
-            Action::Traffic(_) => return,
+            Action::Traffic(_) | Action::Deploy(_) => return,
         };
         if kind.stops_answers() {
             let stopper =

@@ -16,6 +16,14 @@ impl<T: Clone> Feed<T> {
         self.0.send_modify(|items| items.push(item));
     }
 
+    /// Wakes no reader. Each finds the item when it next looks.
+    pub fn push_quietly(&self, item: T) {
+        self.0.send_if_modified(|items| {
+            items.push(item);
+            false
+        });
+    }
+
     pub fn len(&self) -> usize {
         self.0.borrow().len()
     }

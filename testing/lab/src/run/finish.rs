@@ -4,12 +4,13 @@
 use std::time::Duration;
 
 use cordon_control_block::{CUTS_MAX, Role};
+use futures_util::{StreamExt, stream};
 use nix::sys::signal::Signal;
 
 use super::clock::micros;
 use super::machine::Machine;
 use super::meter::Meter;
-use super::reader::{Depth, sweep};
+use super::reader::{Depth, SWEEP_WIDTH, sweep};
 use super::state::RunState;
 use crate::history::{HostId, Record};
 
@@ -59,12 +60,14 @@ impl Machine {
         .await;
         let incorrect = self.local(|state, host| state.answers(host) && !state.correct(host));
         sweep(incorrect, |host| self.read(host, Depth::Needed)).await;
+        self.say("its hosts have been read");
         self.test_guards(&hosts).await;
         self.test_servers().await;
         self.record_late_stops().await;
         self.record_stragglers();
         meter.report().await;
         self.lift_faults();
+        self.say("it has finished");
         self.record(Record::Finished {});
     }
 
@@ -85,7 +88,10 @@ impl Machine {
                 self.test_host(hosts[position as usize], outbreak, variant, to_server).await;
             }
         };
-        sweep((0..hosts.len() as u32).collect(), test).await;
+        // Each guard may have to start a real server's sandbox, and must not be made late by the others.
+        let is_real = outbreaks.iter().any(|&it| self.plan.is_real(it));
+        let width = if is_real { crate::cores().min(SWEEP_WIDTH) } else { SWEEP_WIDTH };
+        stream::iter(0..hosts.len() as u32).for_each_concurrent(width, test).await;
     }
 
     /// Sends real servers further variants of each outbreak that began at one.

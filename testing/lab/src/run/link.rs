@@ -31,7 +31,9 @@ const REDIAL_AFTER: Duration = Duration::from_secs(2);
 const DIAL_TIMEOUT: Duration = Duration::from_millis(600);
 /// With `--outside-faults`, a machine that is silent for this long counts as cut off.
 pub const LOST_AFTER: Micros = SECOND;
-pub const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+/// Machines may start their commands minutes apart, and one may still be checking its last run.
+pub const JOIN_WITHIN: Duration = Duration::from_secs(600);
 
 /// A message to place 0.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,8 @@ enum Up {
         error_us: i64,
     },
     Lines(Vec<String>),
+    /// It has heard that the run is over.
+    Bye,
 }
 
 /// A message from place 0.
@@ -66,6 +70,7 @@ pub struct Peer {
     pub heard: Option<Micros>,
     /// About how long an event takes to reach the machine.
     pub one_way_us: i64,
+    pub has_left: bool,
     life: i64,
     lines: usize,
     /// Numbers the machine's connections. Only the newest is listened to.
@@ -134,6 +139,7 @@ impl Link {
         if fingerprint != self.fingerprint || !(1..self.peers.lock().len()).contains(&place) {
             let reason =
                 "place 0 has another scenario, seed, size, service, list of machines or version";
+            eprintln!("place {place} was refused: {reason}");
             return wire.send(Down::Refused(reason.into())).await;
         }
         let Peer { lines, connection, .. } = {
@@ -177,6 +183,7 @@ impl Link {
                 peer.lines += lines.len();
                 lines.iter().try_for_each(|line| self.recorder.receive(line))?;
             }
+            Up::Bye => peer.has_left = true,
             Up::Hello { .. } => bail!("a second hello"),
         }
         Ok(None)
@@ -197,7 +204,8 @@ impl Link {
                 Ok(refusal) => bail!("{refusal}"),
                 Err(error) => error,
             };
-            if follower.heard.elapsed() > GIVE_UP_AFTER {
+            let patience = if self.missed.get().is_some() { GIVE_UP_AFTER } else { JOIN_WITHIN };
+            if follower.heard.elapsed() > patience {
                 return Err(error.context(format!("no reply from place 0 at {first}:{PORT}")));
             }
             sleep(PING_EVERY).await;
@@ -237,7 +245,12 @@ impl Follower<'_> {
                 message = wire.receive() => {
                     self.heard = Instant::now();
                     match message? {
-                        Down::Events(batch) => batch.into_iter().for_each(|event| events.push(event)),
+                        Down::Events(batch) => {
+                            if batch.iter().any(|event| matches!(event, RunEvent::Over { .. })) {
+                                _ = wire.send(Up::Bye).await;
+                            }
+                            batch.into_iter().for_each(|event| events.push(event));
+                        }
                         Down::Pong { wall_us: asked, now } => {
                             self.on_sample(ClockSample::new(asked, now, wall_us()), given, origin_us);
                         }

@@ -2,6 +2,7 @@
 //! hosts.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use cordon_control_block::{Arrivals, ControlBlock};
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ use crate::scenario::Scenario;
 
 /// One machine's part in a run. The sibling modules add methods to it, grouped by task.
 pub struct Machine {
+    pub started: Instant,
     pub scenario: Scenario,
     pub inputs: Inputs,
     pub plan: Plan,
@@ -51,6 +53,21 @@ impl Machine {
         self.link.recorder.record(record);
     }
 
+    pub fn record_lost_servers(&self) {
+        self.servers.take_lost().into_iter().for_each(|it| self.record(Record::LostServer(it)));
+    }
+
+    /// Shows how far one of several machines has got.
+    pub fn say(&self, text: &str) {
+        if self.fleet.layout.machines() > 1 {
+            eprintln!(
+                "place {}, after {:.1} s: {text}",
+                self.fleet.layout.place,
+                self.started.elapsed().as_secs_f64()
+            );
+        }
+    }
+
     pub fn record_at(&self, t: Micros, record: Record) {
         self.link.recorder.record_at(t, record);
     }
@@ -74,7 +91,7 @@ impl Machine {
 
     /// Sends `input` to a host's server if it runs one, and otherwise shows it to the host's guard.
     pub async fn check(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
-        match self.send_to_server(host, purpose, input).await {
+        match self.send_to_server(host, purpose, input, drop).await {
             Some((_, call)) => call.reply,
             None => self.check_at_guard(host, purpose, input).await,
         }
@@ -90,10 +107,13 @@ impl Machine {
         host: HostId,
         purpose: Purpose,
         input: &Input,
+        on_sent: impl Fn(i64),
     ) -> Option<(Micros, Call)> {
         let is_attack = purpose != Purpose::Legit;
-        let (sent, served) = self.servers.send(&self.fleet, host, input, is_attack).await?;
+        let (sent, served) =
+            self.servers.send(&self.fleet, host, input, is_attack, on_sent).await?;
         let sent = self.link.recorder.clock.at(sent);
+        self.record_lost_servers();
         let reply = match (served, is_attack) {
             (Served::Answered, _) | (Served::Broke, true) => Reply::Allow,
             (Served::Dropped, _) | (Served::Broke, false) => {

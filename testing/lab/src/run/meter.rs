@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::{machine::Machine, reader::sweep, state::RunState};
+use crate::fleet::disk;
 use crate::fleet::processes::{Memory, cpu_us, memory_kb, stolen_ticks};
 use crate::history::{Counters, HostId, Record};
 
@@ -110,6 +111,12 @@ impl Meter {
         let (member_kb, ordinary_kb) = (members.peak_kb, ordinary.peak_kb);
         machine.record(Record::PeakMemory { member_kb, ordinary_kb, lab_kb });
         machine.record(Record::Counters { members: members.counters, ordinary: ordinary.counters });
+        let largest = |is_eligible: bool| {
+            let hosts = machine.local(|_, host| machine.scenario.is_eligible(host) == is_eligible);
+            hosts.into_iter().map(|it| disk::kilobytes(&machine.fleet.layout.data(it))).max()
+        };
+        let [eligible_max_kb, others_max_kb] = [true, false].map(|it| largest(it).unwrap_or(0));
+        machine.record(Record::Disk { eligible_max_kb, others_max_kb });
         let sum = |counter| {
             machine
                 .fleet

@@ -8,6 +8,7 @@
 //! | Where | Modules | Purpose |
 //! |---|---|---|
 //! | Place 0 | `coordinator`, `selection` | Decide when each step starts, and on which hosts |
+//! | | `operations` | Rotate the committee and deploy builds, as the operator |
 //! | | `observations`, `progress` | Summarise the history so far, and show it to the user |
 //! | Every machine | `machine`, `state`, `plan` | Hold the fleet, the faults in force, and each step's bugs |
 //! | | `executor`, `roles`, `stop_hosts` | Start and end faults |
@@ -31,6 +32,7 @@ mod link;
 mod machine;
 mod meter;
 mod observations;
+mod operations;
 mod plan;
 mod progress;
 mod reader;
@@ -46,7 +48,7 @@ mod stragglers;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cordon_control_block::Arrivals;
@@ -57,7 +59,7 @@ use crate::breakdown::Breakdown;
 use crate::facts::Facts;
 use crate::fleet::{self, Fleet, layout::Layout, servers::Servers};
 use crate::history::{self, Record};
-use crate::inputs::Inputs;
+use crate::inputs::{Inputs, copies};
 use crate::scenario::Scenario;
 use coordinator::Coordinator;
 use executor::Executor;
@@ -71,6 +73,8 @@ const HISTORY: &str = "history.jsonl";
 
 /// Time for the last message to cross the link before this process exits.
 const LINGER: Duration = Duration::from_millis(500);
+/// Place 0 waits this long for a machine to hear that the run is over. One that missed it would wait for minutes.
+const FAREWELL: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args, Default)]
 pub struct Options {
@@ -140,6 +144,7 @@ fn resolve(machines: &[String]) -> Result<Vec<Ipv4Addr>> {
 }
 
 fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<Machine>> {
+    let started = Instant::now();
     // Remove an earlier run's results, so that they cannot be mistaken for this run's.
     for stale in ["result.json", "report.html", "time.md", "time.json"] {
         let _ = std::fs::remove_file(options.out.join(stale));
@@ -147,6 +152,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     let named = Plan::services(&scenario);
     let packed = scenario.packed.iter().flat_map(|dir| named.iter().map(|name| dir.join(name)));
     let dirs = scenario.services.iter().cloned().chain(packed.filter(|it| it.is_dir()));
+    let dirs = dirs.chain(copies::make_all(&scenario, &layout.shared())?);
     let inputs = Inputs::load(&Vec::from_iter(dirs), &named, &layout.shared())?;
     let servers = local_servers(&scenario, &inputs, &layout)?;
     let mut plan = Plan::new(&scenario, &inputs)?;
@@ -168,6 +174,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         format!("{} {} {} {:?}", fleet.id, scenario.text, options.outside_faults, plan.wanted);
     let fingerprint = blake3::hash(agreed.as_bytes()).to_string();
     let machine = Machine {
+        started,
         link: Arc::new(Link::new(recorder, fleet.layout.machines(), fingerprint)),
         state: Mutex::new(RunState::new(scenario.hosts)),
         servers,
@@ -184,6 +191,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         arrivals,
     };
     machine.set_network_conditions(true);
+    machine.say("it is prepared, and joins the others");
     Ok(Arc::new(machine))
 }
 
@@ -236,6 +244,14 @@ async fn run_machine(
         _ if place == 0 => {
             let held = held.as_ref().copied().map_err(|error| format!("{error:#}"));
             link.events.push(RunEvent::Over { held });
+            let (since, clock) = (Instant::now(), &link.recorder.clock);
+            let is_there = |peer: &link::Peer| {
+                !peer.has_left
+                    && peer.heard.is_some_and(|at| clock.now() - at < clock::micros(FAREWELL))
+            };
+            while since.elapsed() < FAREWELL && link.peers.lock().iter().any(is_there) {
+                sleep(Duration::from_millis(10)).await;
+            }
         }
         Err(error) => link.recorder.record(Record::Failed { error: format!("{error:#}") }),
         Ok(_) => return held,
@@ -245,13 +261,15 @@ async fn run_machine(
 }
 
 async fn coordinate(machine: Arc<Machine>, out: &Path) -> Result<bool> {
-    Coordinator::new(machine.clone()).coordinate().await?;
+    let left_out = Coordinator::new(machine.clone()).coordinate().await?;
     let out = out.to_owned();
     tokio::task::spawn_blocking(move || {
         machine.servers.processes.close();
         machine.fleet.processes.close();
         machine.link.recorder.flush()?;
-        write_result(&out)
+        let held = write_result(&out)?;
+        ensure!(left_out.is_empty(), "the result leaves out places {left_out:?}, which failed");
+        Ok(held)
     })
     .await?
 }

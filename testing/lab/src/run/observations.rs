@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::history::{
-    Cause, FaultKind, HostId, Line, Micros, Purpose, Record, Reply, Signature, View,
+    Cause, FaultKind, HostId, Line, LostServer, Micros, Purpose, Record, Reply, Signature, View,
 };
 
 #[derive(Default)]
 pub struct Observations {
     pub ready: BTreeSet<u32>,
     pub finished: BTreeSet<u32>,
-    pub failure: Option<String>,
+    /// The places that could not go on, and why.
+    pub failures: Vec<(u32, String)>,
+    pub lost_servers: Vec<LostServer>,
     pub view: View,
     /// The index of each signature in the log.
     pub signatures: HashMap<Signature, u64>,
@@ -32,7 +34,8 @@ impl Observations {
         match record {
             Record::Ready { .. } => drop(self.ready.insert(place)),
             Record::Finished {} => drop(self.finished.insert(place)),
-            Record::Failed { error } => self.failure = Some(format!("at place {place}: {error}")),
+            Record::Failed { error } => self.failures.push((place, error)),
+            Record::LostServer(server) => self.lost_servers.push(server),
             Record::View(view) if view.supersedes(&self.view) => {
                 self.view = view;
                 let ordered =

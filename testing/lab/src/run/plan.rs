@@ -38,7 +38,7 @@ pub struct Plan {
 impl Plan {
     /// The services that the scenario's events use.
     pub fn services(scenario: &Scenario) -> BTreeSet<&str> {
-        let mut names = BTreeSet::new();
+        let mut names = BTreeSet::from_iter(scenario.copies.names.iter().map(String::as_str));
         for step in &scenario.steps {
             names.extend(match &step.action {
                 Action::Outbreak(event::Outbreak { service, .. })

@@ -22,7 +22,7 @@ use crate::history::{Confirmation, Entry, HostId, Micros, Reading, Record, View}
 const WHOLE_ENTRIES_MAX: u64 = 1_000_000;
 
 /// Calls in flight in a sweep: enough to keep the cores busy, and no more.
-const SWEEP_WIDTH: usize = 32;
+pub const SWEEP_WIDTH: usize = 32;
 
 const GLANCE_EVERY: Duration = Duration::from_millis(20);
 

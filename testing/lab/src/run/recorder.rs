@@ -40,6 +40,8 @@ impl Recorder {
         self.write(&text);
         match self.place {
             0 => self.observations.lock().observe(line),
+            // These go with the next ping. A packet for each would take a core at place 0.
+            _ if matches!(line.record, Record::Check { .. }) => self.outbox.push_quietly(text),
             _ => self.outbox.push(text),
         }
     }

@@ -36,7 +36,9 @@ impl HostSelector<'_> {
             Action::Crash(crash) => self.choose(crash.who, crash.count),
             Action::Pause(pause) => self.choose(pause.who, pause.count),
             Action::Cut(cut) => self.choose(cut.who, cut.count),
-            Action::Traffic(_) | Action::Backlog(_) | Action::Rotate(_) => Vec::new(),
+            Action::Traffic(_) | Action::Backlog(_) | Action::Rotate(_) | Action::Deploy(_) => {
+                Vec::new()
+            }
         };
         match action {
             Action::Crash(_) => hosts.retain(|&host| !self.state.has(host, Harm::Crashed)),

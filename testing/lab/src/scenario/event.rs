@@ -39,6 +39,7 @@ pub enum Action {
     Cut(Cut),
     Backlog(Backlog),
     Rotate(Rotate),
+    Deploy(Deploy),
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -146,6 +147,12 @@ pub struct Backlog {
 #[serde(deny_unknown_fields)]
 pub struct Rotate {}
 
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deploy {
+    pub service: String,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Who {
@@ -228,6 +235,18 @@ impl Action {
         Ok(())
     }
 
+    pub fn service_mut(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Outbreak(Outbreak { service, .. }) | Self::Worm(Worm { service, .. }) => {
+                service.as_mut()
+            }
+            Self::Traffic(Traffic { service, .. }) | Self::Deploy(Deploy { service }) => {
+                Some(service)
+            }
+            _ => None,
+        }
+    }
+
     pub fn straddles(&self) -> bool {
         matches!(self, Self::Traitors(Traitors { behaviour: TraitorKind::Straddle, .. }))
     }
@@ -246,6 +265,7 @@ impl Action {
             Self::Cut(_) => "cut",
             Self::Backlog(_) => "backlog",
             Self::Rotate(_) => "rotate",
+            Self::Deploy(_) => "deploy",
         }
     }
 }

@@ -19,6 +19,8 @@ pub use event::{Action, Disk, Event, Who};
 /// The lab compares the whole logs of all hosts, so they keep more of it than a real fleet would.
 const HISTORY_BYTES: u64 = 256 << 20;
 const FITTED_SERVERS_MIN: usize = 8;
+/// As an event's `service`, this stands for the scenario's copies.
+const ANY_COPY: &str = "depot-*";
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -39,6 +41,7 @@ pub struct Scenario {
     pub detectors: Amount,
     /// A small fleet gets the largest committee that fits, and at least [`FITTED_SERVERS_MIN`] `servers`.
     pub fit: bool,
+    pub copies: Copies,
     #[serde(with = "humantime_serde")]
     pub wan_rtt: Duration,
     pub loss: f64,
@@ -74,6 +77,7 @@ impl Default for Scenario {
             servers: Amount::Count(100),
             detectors: Amount::Count(0),
             fit: false,
+            copies: Copies::default(),
             wan_rtt: Duration::from_millis(80),
             loss: 0.0,
             rotate_every: Duration::from_secs(3600),
@@ -86,6 +90,17 @@ impl Default for Scenario {
             text: String::new(),
         }
     }
+}
+
+/// Services that the lab makes from `depot`.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Copies {
+    services: u16,
+    /// Each build has a file of this size that cannot be compressed.
+    pub ballast_mb: u8,
+    #[serde(skip)]
+    pub names: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -148,6 +163,8 @@ impl Scenario {
         }
         scenario.wan_rtt = overrides.wan_rtt.map_or(scenario.wan_rtt, Into::into);
         scenario.packed = overrides.packed;
+        let name = |number: u16| ANY_COPY.replace('*', &number.to_string());
+        scenario.copies.names = (0..scenario.copies.services).map(name).collect();
         if scenario.fit {
             scenario.fit_fleet();
         }
@@ -202,9 +219,35 @@ impl Scenario {
             let shift = when.every.unwrap_or_default().saturating_mul(repeat);
             let until = when.until.map(|until| until.saturating_add(shift));
             let at = when.at.saturating_add(shift);
-            self.steps.push(Step { at, until, repeat, action: action.clone() });
+            for action in self.name_copies(action.clone(), repeat)? {
+                self.steps.push(Step { at, until, repeat, action });
+            }
         }
         Ok(())
+    }
+
+    /// Traffic for [`ANY_COPY`] goes to every copy, and any other event takes the next at each repeat.
+    fn name_copies(&self, mut action: Action, repeat: u32) -> Result<Vec<Action>> {
+        let (names, service) =
+            (&self.copies.names, action.service_mut().cloned().unwrap_or_default());
+        if service != ANY_COPY {
+            let is_known = !matches!(action, Action::Deploy(_)) || names.contains(&service);
+            ensure!(
+                is_known,
+                "only one of the scenario's `copies` can be deployed, such as `depot-0`"
+            );
+            return Ok(vec![action]);
+        }
+        ensure!(!names.is_empty(), "`{ANY_COPY}` needs `copies` with some `services`");
+        let names = match action {
+            Action::Traffic(_) => names,
+            _ => &names[repeat as usize % names.len()..][..1],
+        };
+        let named = |name: &String| {
+            action.service_mut().into_iter().for_each(|service| service.clone_from(name));
+            action.clone()
+        };
+        Ok(names.iter().map(named).collect())
     }
 
     /// The committee's f.
@@ -305,6 +348,8 @@ mod tests {
             (r#"event = [{ at = "1s", do = "outbreak", reporters = 1, bug = "x" }]"#, "both"),
             (r#"event = [{ at = "2s", until = "1s", do = "rotate" }]"#, "later than `at`"),
             (r#"event = [{ at = "2s", every = "1s", do = "rotate" }]"#, "`times`"),
+            (r#"event = [{ at = "1s", do = "deploy", service = "depot-*" }]"#, "needs `copies`"),
+            (r#"event = [{ at = "1s", do = "deploy", service = "depot" }]"#, "can be deployed"),
             (r#"event = [{ at = "11s", do = "rotate" }]"#, "longer `duration`"),
         ] {
             let error = format!("{:#}", parse(events).unwrap_err());

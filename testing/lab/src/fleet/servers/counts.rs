@@ -56,7 +56,8 @@ impl Counts {
             };
             counters.iter().filter(|it| is_wanted(it.0)).map(|it| *it.1 as u64).sum::<u64>()
         };
-        let now = (count("blocked") + count("stopped_by_detector"), count("undecided"));
+        let stops = ["blocked", "stopped_by_detector", "ran_on", "ran_on_at_detector"];
+        let now = (stops.map(count).iter().sum(), count("undecided"));
         let known = if agent == self.agent { (self.stopped, self.went_ahead) } else { (0, 0) };
         (self.agent, self.stopped, self.went_ahead) = (agent, now.0, now.1);
         News { stopped: now.0 > known.0, went_ahead: now.1 > known.1 }

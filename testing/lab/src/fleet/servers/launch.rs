@@ -12,8 +12,8 @@ use anyhow::{Context, Result};
 
 use crate::inputs::{LIBRARIES, Recipe, copy_folder};
 
-/// Above the hosts' ports, and below those that the kernel gives to clients.
-const PORTS: std::ops::Range<u16> = 16384..32768;
+/// These are below the hosts' ports, and below those that any usual system gives to clients.
+const PORTS: std::ops::Range<u16> = 1100..3990;
 const NOT_FOR_THE_SERVER: [&str; 4] = ["attack", "benign", "build", "legit"];
 
 /// A free port. Other labs leave it alone while this lasts.
@@ -24,6 +24,13 @@ pub struct Port {
 
 impl Port {
     pub fn claim() -> Result<Self> {
+        let range =
+            fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+        let first_for_clients = range.split_whitespace().next().and_then(|it| it.parse().ok());
+        let end = first_for_clients
+            .filter(|&it| it > PORTS.start + 500)
+            .unwrap_or(u16::MAX)
+            .min(PORTS.end);
         let claim = |number| {
             let name = SocketAddr::from_abstract_name(format!("cordon lab port {number}")).ok()?;
             let _claim = UnixDatagram::bind_addr(&name).ok()?;
@@ -31,8 +38,8 @@ impl Port {
             UdpSocket::bind((Ipv4Addr::UNSPECIFIED, number)).ok()?;
             Some(Self { number, _claim })
         };
-        let first = rand::random_range(PORTS);
-        (first..PORTS.end).chain(PORTS.start..first).find_map(claim).context("no port is free")
+        let first = rand::random_range(PORTS.start..end);
+        (first..end).chain(PORTS.start..first).find_map(claim).context("no port is free")
     }
 }
 
@@ -43,11 +50,12 @@ pub struct Launch<'a> {
 }
 
 impl Launch<'_> {
-    /// Makes the server's folder afresh. Programs and libraries stay behind, so that all servers share their pages.
+    /// Makes the server's folder afresh, without hidden files. Programs and libraries stay behind, so that all servers share their pages.
     pub fn furnish(&self) -> Result<()> {
         let Recipe { dir, port_in, writable, .. } = self.recipe;
         let is_wanted = |path: &Path| {
-            !NOT_FOR_THE_SERVER.iter().any(|it| path == dir.join(it)) && !is_elf(path)
+            let is_hidden = path.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.');
+            !NOT_FOR_THE_SERVER.iter().any(|it| path == dir.join(it)) && !is_hidden && !is_elf(path)
         };
         _ = fs::remove_dir_all(&self.folder);
         copy_folder(dir, &self.folder, &is_wanted)?;

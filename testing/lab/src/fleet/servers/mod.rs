@@ -11,27 +11,30 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{BOOT_PATIENCE, Fleet, processes::Processes};
-use crate::history::HostId;
+use super::{Fleet, processes::Processes};
+use crate::history::{HostId, LostServer};
 use crate::inputs::{Input, Recipe};
 use client::{Client, Conversation};
 use counts::{BETWEEN_ATTACKS, Counts, SETTLED_AFTER};
 use launch::{Launch, Port};
 
-/// A server that takes longer than this over one input counts as broken.
+/// A server that takes longer than this over its start or over one input counts as broken.
 const PATIENCE: Duration = Duration::from_secs(60);
 const STARTED_AT_ONCE: usize = 16;
+/// Another program may take a port before its server has bound it.
+const STARTS_MAX: u32 = 3;
 
 pub struct Servers {
     pub processes: Processes,
     /// By service and host.
     all: BTreeMap<String, BTreeMap<HostId, Server>>,
+    lost: parking_lot::Mutex<Vec<LostServer>>,
 }
 
 struct Server {
@@ -73,19 +76,44 @@ impl Servers {
             let hosts = all.entry(service.clone()).or_default();
             hosts.insert(host, Server { service, host, recipe, is_detector, number, running });
         }
-        Ok(Self { processes: Processes::with_workers()?, all })
+        Ok(Self { processes: Processes::with_workers()?, all, lost: Default::default() })
     }
 
-    /// Starts them all, and waits until they answer and their agents know of them.
-    pub async fn start(&self, fleet: &Fleet) -> Result<()> {
+    /// Starts them all, and waits until each answers and its agent knows of it, or it is lost.
+    pub async fn start(&self, fleet: &Fleet) {
         let mut starts = Vec::new();
         for server in self.all.values().flat_map(BTreeMap::values) {
-            starts.push(async move {
-                *server.running.lock().await = Some(server.start(fleet, &self.processes).await?);
-                Ok(())
-            });
+            starts.push(
+                async move { *server.running.lock().await = self.launch(fleet, server).await },
+            );
         }
-        stream::iter(starts).buffer_unordered(STARTED_AT_ONCE).try_collect().await
+        stream::iter(starts).buffer_unordered(STARTED_AT_ONCE).collect().await
+    }
+
+    async fn launch(&self, fleet: &Fleet, server: &Server) -> Option<Running> {
+        let mut why = String::new();
+        for _ in 0..STARTS_MAX {
+            match server.start(fleet, &self.processes).await {
+                Ok(running) => return Some(running),
+                Err(error) => why = format!("did not start: {error:#}"),
+            }
+            self.processes.kill(&[server.number, server.number + 1]);
+        }
+        self.lose(server, why);
+        None
+    }
+
+    fn lose(&self, server: &Server, why: String) {
+        self.lost.lock().push(LostServer {
+            service: server.service.clone(),
+            host: server.host,
+            why,
+        });
+    }
+
+    /// The servers that have broken, or have failed to start, since the last call.
+    pub fn take_lost(&self) -> Vec<LostServer> {
+        std::mem::take(&mut self.lost.lock())
     }
 
     /// The hosts that were given a server of `service`.
@@ -111,18 +139,23 @@ impl Servers {
     }
 
     /// Returns the wall time at which the input's last message was sent, and what became of it. It is
-    /// `None` if the host runs no such server.
+    /// `None` if the host runs no such server. `on_sent` is given that time at once.
     pub async fn send(
         &self,
         fleet: &Fleet,
         host: HostId,
         input: &Input,
         is_attack: bool,
+        on_sent: impl Fn(i64),
     ) -> Option<(i64, Served)> {
         let server = self.get(input.service(), host)?;
         let mut slot = server.running.lock().await;
         let mut sent = crate::wall_us();
-        let exchange = server.exchange(fleet, slot.as_mut()?, input, is_attack, &mut sent);
+        let before_last = || {
+            sent = crate::wall_us();
+            on_sent(sent);
+        };
+        let exchange = server.exchange(fleet, slot.as_mut()?, input, is_attack, before_last);
         let served = timeout(PATIENCE, exchange).await.ok().and_then(Result::ok);
         let served = served.unwrap_or(Served::Broke);
         let is_corrupt = is_attack && served == Served::Answered && !server.is_detector;
@@ -131,7 +164,9 @@ impl Servers {
             self.processes.kill(&[server.number, server.number + 1]);
             // Later outbreaks need their detector, so it is started again, as its supervisor would do.
             if server.is_detector {
-                *slot = server.start(fleet, &self.processes).await.ok();
+                *slot = self.launch(fleet, server).await;
+            } else if served == Served::Broke {
+                self.lose(server, format!("stopped answering at {}", input.name));
             }
         }
         Some((sent, served))
@@ -162,25 +197,23 @@ impl Running {
 
 impl Server {
     async fn start(&self, fleet: &Fleet, processes: &Processes) -> Result<Running> {
-        let Self { service, host, recipe, .. } = self;
         let port = Port::claim()?;
-        let folder = fleet.layout.home(*host).join("servers").join(service);
-        let launch = Launch { recipe, folder, port: port.number };
-        let start = async {
-            crate::blocking(|| self.spawn(fleet, processes, &launch)).await?;
-            let since = Instant::now();
-            loop {
-                if let Ok(Some(running)) = timeout(PATIENCE, self.meet(fleet, port.number)).await {
-                    return Ok(running);
-                }
-                processes.reap();
-                let said = fs::read_to_string(launch.log())?;
-                let has_ended = processes.pid(self.number).is_none();
-                ensure!(!has_ended && since.elapsed() < BOOT_PATIENCE, "it said: {said}");
-                sleep(Duration::from_millis(25)).await;
+        let folder = fleet.layout.home(self.host).join("servers").join(&self.service);
+        let launch = Launch { recipe: &self.recipe, folder, port: port.number };
+        crate::blocking(|| self.spawn(fleet, processes, &launch)).await?;
+        let since = Instant::now();
+        loop {
+            if let Ok(Some(running)) = timeout(PATIENCE, self.meet(fleet, port.number)).await {
+                return Ok(running);
             }
-        };
-        start.await.with_context(|| format!("host {host}'s server of `{service}` did not start"))
+            processes.reap();
+            let count = 1 + u32::from(self.recipe.back_end.is_some());
+            let has_ended = (0..count).any(|it| processes.pid(self.number + it).is_none());
+            let said = fs::read_to_string(launch.log())?;
+            let said = said.lines().next_back().unwrap_or("(nothing)");
+            ensure!(!has_ended && since.elapsed() < PATIENCE, "its log ends with: {said}");
+            sleep(Duration::from_millis(25)).await;
+        }
     }
 
     fn spawn(&self, fleet: &Fleet, processes: &Processes, launch: &Launch) -> Result<()> {
@@ -218,12 +251,12 @@ impl Server {
         running: &mut Running,
         input: &Input,
         is_attack: bool,
-        sent: &mut i64,
+        before_last: impl FnMut(),
     ) -> io::Result<Served> {
         if let Some(attacked) = running.attacked.filter(|_| is_attack) {
             sleep(BETWEEN_ATTACKS.saturating_sub(attacked.elapsed())).await;
         }
-        let first = self.play(running, input, || *sent = crate::wall_us()).await?;
+        let first = self.play(running, input, before_last).await?;
         let lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count();
         let is_stopped = if self.recipe.answers_each_line {
             lines(&first.replies) != lines(&input.bytes)
