@@ -53,7 +53,7 @@ def period(apis: list[str], pids: list[int], detections: list[tuple[str, int]]) 
         time.sleep(max(0, began + number * (PERIOD_S - 0.5) / BUGS - time.time()))
         times.append(time.time())
         call(api, "/v1/services/fresh/detections", b"R" + bug.to_bytes(2) + b"\x10")
-    time.sleep(began + PERIOD_S - time.time())
+    time.sleep(max(0, began + PERIOD_S - time.time()))
     after = [(wake_ups(pid), processor_ms(pid)) for pid in pids]
     costs: Costs = []
     readings = zip(before, after, counts, datagrams(apis), strict=True)
