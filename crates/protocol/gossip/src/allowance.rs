@@ -23,7 +23,7 @@ impl Allowance {
 
     pub fn on_turn(&mut self, now: Time) {
         let delay = self.due.take().map_or(Time::ZERO, |due| now.saturating_sub(due));
-        if delay >= TIMER_LATE_FROM {
+        if delay >= TIMER_LATE_FROM && !cordon_ledger::trial('F') {
             self.extra = (self.extra + delay * ALLOWANCE_PER_DELAY).min(ALLOWANCE_MAX);
         }
     }

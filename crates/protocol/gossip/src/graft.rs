@@ -45,7 +45,7 @@ impl Grafts {
     }
 
     pub fn is_wary(&self, now: Time) -> bool {
-        now < self.wary_until
+        now < self.wary_until || cordon_ledger::trial('F')
     }
 
     pub fn granted(&self, now: Time) -> Vec<HostId> {
@@ -91,5 +91,5 @@ impl Grafts {
 /// The end of a graft that is asked for now. The last one between these hosts was to end at `until`, if there was one.
 fn renewed(now: Time, until: Time) -> Time {
     let is_again = !until.is_zero() && now < until + GRAFT_RENEWED_WITHIN;
-    now + if is_again { GRAFT_FOR } else { FIRST_GRAFT_FOR }
+    now + if is_again || cordon_ledger::trial('F') { GRAFT_FOR } else { FIRST_GRAFT_FOR }
 }
