@@ -163,11 +163,12 @@ impl Certificates {
             let news = (newest.sequence(), Message::Certificate(newest.clone()));
             self.progress.flood(cx.now, (overlay, grafts), news, out);
         }
+        self.progress.widen(cx.now, overlay, out);
     }
 
     /// `Time::ZERO` is always past, so it asks for a tick as soon as the host has read its socket.
     pub fn next_tick(&self) -> Option<Time> {
         let is_due = self.is_unsent || self.is_pull_due || !self.waiting.is_empty();
-        is_due.then_some(Time::ZERO)
+        is_due.then_some(Time::ZERO).or(self.progress.next_tick())
     }
 }

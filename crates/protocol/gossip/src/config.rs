@@ -15,16 +15,9 @@ use cordon_ledger::Time;
 /// outbreaks on a fleet of 40,000. The price is about eight copies for each host.
 pub const NEAR_RINGS: u32 = 8;
 
-/// Where the tree works and nothing has gone wrong lately, a host floods only this many of them. That makes up for a
-/// lost datagram, and starts a wide flood wherever the tree has failed.
-pub const CALM_FLOOD: usize = 1;
-
-/// A host floods this many if it has lately seen the tree fail, for itself or for a neighbour. Losses and dead hosts
-/// then leave a host out only if they hit seven ways to it at once.
+/// Where the tree works, a host floods only this many of them, which costs three copies. That makes up for lost
+/// datagrams, and starts a wide flood wherever the tree has failed.
 pub const NARROW_FLOOD: usize = 6;
-
-/// It does so for this long. Where 1% of datagrams are lost, five hosts in six have seen a failure within that time.
-pub const WARY_FOR: Time = Time::from_secs(30);
 
 /// The tree has failed if the parent's copy is this much later than a neighbour's. It allows for a parent that
 /// has to wait for a core.
@@ -57,26 +50,8 @@ pub const PUSH_BLOCKS_MAX: usize = 4;
 /// first wait is longer than a busy machine's usual delay, and the last leaves time to answer before [`PULSE_GRACE`].
 pub const GRAFT_WAVES: [(u64, usize); 3] = [(140, 2), (190, 4), (240, 10)];
 
-/// A neighbour does so for the rest of that slot. Most pulses are late for a reason that does not last, such as a lost
-/// datagram or a busy machine, and every further copy would wake the host.
-pub const FIRST_GRAFT_FOR: Time = Time::from_millis(250);
-
-/// A graft that is asked for again lasts this long. The host then has one late pulse, and asks again if it must.
+/// A neighbour does so for this long. The host then has one late pulse, and asks again if it must.
 pub const GRAFT_FOR: Time = Time::from_secs(5);
-
-/// It counts as asked for again if the last one ended at most this long ago, which is before the slot after next.
-pub const GRAFT_RENEWED_WITHIN: Time = Time::from_millis(700);
-
-// The allowance for a busy machine.
-
-/// A timer that fires this late has waited for a core.
-pub const TIMER_LATE_FROM: Time = Time::from_millis(5);
-
-/// The wait that it was to end is longer by this many times its delay, of which one has passed already.
-pub const ALLOWANCE_PER_DELAY: u32 = 3;
-
-/// The waits for one pulse are longer by this much at most, so a slow host that liars surround still polls in time.
-pub const ALLOWANCE_MAX: Time = Time::from_millis(400);
 
 // Pulses. `journal/decisions/pulse.md` has their measurements.
 

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{HostId, Time};
 
-use crate::config::{
-    FIRST_GRAFT_FOR, GRAFT_FOR, GRAFT_RENEWED_WITHIN, GRAFT_WAVES, PULSE_GRACE, SLOT, WARY_FOR,
-};
+use crate::config::{GRAFT_FOR, GRAFT_WAVES, PULSE_GRACE, SLOT};
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -23,29 +21,15 @@ pub(crate) struct Grafts {
     /// Until when each wave of neighbours pushes to this host. It is not asked again before then, so no
     /// delay can make a host ask more often.
     asked: [Time; GRAFT_WAVES.len()],
-    /// Until when a failure of the tree, here or at a neighbour, counts as recent.
-    wary_until: Time,
 }
 
 impl Grafts {
     /// Returns whether this host now pushes to `peer`.
     pub fn grant(&mut self, now: Time, overlay: &Overlay, peer: HostId) -> bool {
         let is_near = overlay.near().contains(&peer);
-        self.granted.retain(|_, until| now < *until + GRAFT_RENEWED_WITHIN);
-        if is_near {
-            let until = self.granted.entry(peer).or_default();
-            *until = renewed(now, *until);
-            self.on_failure(now);
-        }
+        self.granted.retain(|_, until| now < *until);
+        self.granted.extend(is_near.then_some((peer, now + GRAFT_FOR)));
         is_near
-    }
-
-    pub fn on_failure(&mut self, now: Time) {
-        self.wary_until = now + WARY_FOR;
-    }
-
-    pub fn is_wary(&self, now: Time) -> bool {
-        now < self.wary_until
     }
 
     pub fn granted(&self, now: Time) -> Vec<HostId> {
@@ -69,8 +53,7 @@ impl Grafts {
         for (wave, &(_, size)) in GRAFT_WAVES.iter().enumerate() {
             let to = neighbours.by_ref().take(size);
             if self.due(wave, pulses).is_some_and(|due| due <= now) {
-                self.asked[wave] = renewed(now, self.asked[wave]);
-                self.on_failure(now);
+                self.asked[wave] = now + GRAFT_FOR;
                 out.push(Output::Send(to.collect(), Message::Graft { rank: pulses.next_rank() }));
             } else {
                 to.for_each(drop);
@@ -86,10 +69,4 @@ impl Grafts {
     pub fn next_tick(&self, pulses: &Pulses) -> Option<Time> {
         (0..GRAFT_WAVES.len()).filter_map(|wave| self.due(wave, pulses)).min()
     }
-}
-
-/// The end of a graft that is asked for now. The last one between these hosts was to end at `until`, if there was one.
-fn renewed(now: Time, until: Time) -> Time {
-    let is_again = !until.is_zero() && now < until + GRAFT_RENEWED_WITHIN;
-    now + if is_again { GRAFT_FOR } else { FIRST_GRAFT_FOR }
 }

@@ -5,8 +5,8 @@
 //!
 //! 1. **Push.** Members send to a few hosts in every datacenter, and a tree carries the message on
 //!    to every host.
-//! 2. **Flood.** Each host passes the message to one near neighbour, to six if the tree has lately failed nearby, or
-//!    to all 16 if it has failed here. So a bad relay delays nobody. A block that only orders confirmed signatures is not flooded.
+//! 2. **Flood.** Each host passes the message to six near neighbours, or to all 16 where the tree has failed, so
+//!    a bad relay delays nobody. A block that only orders confirmed signatures is not flooded.
 //! 3. **Pulse.** Twice a second, f+1 members' sealed progress goes down the tree too. It also tells a
 //!    host whether it is current.
 //! 4. **Repair.** A host whose pulse is late asks its neighbours to push to it. It then polls members and
@@ -25,7 +25,6 @@
 //! `certificates` fetches and floods the newest certificate, and `config` has every timing and
 //! limit.
 
-mod allowance;
 mod certificates;
 mod config;
 mod flood;

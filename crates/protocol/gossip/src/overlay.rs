@@ -130,11 +130,6 @@ impl Overlay {
         &self.neighbours[..self.near]
     }
 
-    /// The last `count` of those, which are the least likely to have this host's parent.
-    pub fn farthest_near(&self, count: usize) -> &[HostId] {
-        &self.near()[self.near.saturating_sub(count)..]
-    }
-
     pub fn far(&self) -> &[HostId] {
         &self.neighbours[self.near..]
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{HostId, Time};
 
-use crate::config::{CALM_FLOOD, NARROW_FLOOD, WIDEN_FLOOD_AFTER};
+use crate::config::{NARROW_FLOOD, WIDEN_FLOOD_AFTER};
 use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
@@ -34,7 +34,7 @@ impl<T: Copy + Ord> NeighbourProgress<T> {
         self.known.retain(|peer, _| overlay.neighbours.contains(peer));
     }
 
-    /// Floods `message`, which brings `news`, to the farthest near neighbour or few, and to those that have grafts. The
+    /// Floods `message`, which brings `news`, to the farthest few near neighbours and those that have grafts. The
     /// others get it only if the tree has failed here. A neighbour's copy often just outruns the parent's, so a host that
     /// has had no need of a graft [waits](Self::widen) a moment for that.
     pub fn flood(
@@ -46,11 +46,7 @@ impl<T: Copy + Ord> NeighbourProgress<T> {
     ) {
         let near = overlay.near();
         let mut to = grafts.granted(now);
-        to.extend(overlay.farthest_near(if grafts.is_wary(now) {
-            NARROW_FLOOD
-        } else {
-            CALM_FLOOD
-        }));
+        to.extend(&near[near.len().saturating_sub(NARROW_FLOOD)..]);
         let earlier = self.unwidened.take().map(|it| it.0);
         match overlay.parent {
             Some(parent) if self.known.get(&parent) >= Some(&news) => {}
@@ -64,15 +60,15 @@ impl<T: Copy + Ord> NeighbourProgress<T> {
         out.push(Output::Send(self.tell(&to, news), message));
     }
 
-    /// Floods the remaining near neighbours, if the parent's copy is overdue by the `extra` time.
-    pub fn widen(&mut self, now: Time, extra: Time, overlay: &Overlay, out: &mut Vec<Output>) {
-        if let Some((_, news, message)) = self.unwidened.take_if(|it| it.0 + extra <= now) {
+    /// Floods the remaining near neighbours, if the parent's copy is overdue.
+    pub fn widen(&mut self, now: Time, overlay: &Overlay, out: &mut Vec<Output>) {
+        if let Some((_, news, message)) = self.unwidened.take_if(|it| it.0 <= now) {
             out.push(Output::Send(self.tell(overlay.near(), news), message));
         }
     }
 
-    pub fn next_tick(&self, extra: Time) -> Option<Time> {
-        self.unwidened.as_ref().map(|it| it.0 + extra)
+    pub fn next_tick(&self) -> Option<Time> {
+        self.unwidened.as_ref().map(|it| it.0)
     }
 
     /// Returns those of `neighbours` that may lack `news`, and records that they have been sent it.

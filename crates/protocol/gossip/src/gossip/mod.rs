@@ -10,8 +10,7 @@ use rand::rngs::StdRng;
 
 use crate::certificates::Certificates;
 use crate::config::{
-    FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NARROW_FLOOD, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME,
-    PUSH_BLOCKS_MAX,
+    FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME, PUSH_BLOCKS_MAX,
 };
 use crate::flood::Flood;
 use crate::graft::Grafts;
@@ -79,9 +78,6 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) -> Vec<Block> {
         let height = cx.chain.height();
-        if matches!(message, Message::Certificate(_)) || message.pushed().is_some() {
-            self.note_wide_flood(cx, from, &message);
-        }
         match message {
             Message::Pull { first } => {
                 self.grafts.grant(cx.now, &self.overlay, from);
@@ -167,21 +163,6 @@ impl Gossip {
             }
         }
         Vec::new()
-    }
-
-    /// A push from one of the nearest neighbours is part of a wide flood, so the tree has failed there. It may have
-    /// failed all around, and the host floods more of its own neighbours. That does not make them do the same.
-    fn note_wide_flood(&mut self, cx: Context, from: HostId, push: &Message) {
-        if self.overlay.near().contains(&from)
-            && !self.overlay.farthest_near(NARROW_FLOOD).contains(&from)
-            && self.overlay.parent != Some(from)
-            && !cx.chain.committee().has(from)
-        {
-            self.grafts.on_failure(cx.now);
-            if matches!(push, Message::Certificate(it) if it.sequence() == cx.sequence()) {
-                self.certificates.schedule_flood(cx, &self.overlay);
-            }
-        }
     }
 
     /// Blocks that arrived early and now come next, with their sender. The caller treats them like
@@ -467,33 +448,24 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.pulses.allowance.on_turn(cx.now);
-        let extra = self.pulses.allowance.extra;
         self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
-        self.certificates.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_certificate(cx, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, &self.grafts, out);
         }
-        self.flood.progress.widen(cx.now, extra, &self.overlay, out);
+        self.flood.progress.widen(cx.now, &self.overlay, out);
         self.check_pulses(cx, out);
         self.grafts.on_tick(cx.now, &self.overlay, &self.pulses, out);
         self.repair.on_tick(cx, &mut self.pulses, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
 
-    fn next_widening_or_graft(&self) -> Option<Time> {
-        let extra = self.pulses.allowance.extra;
-        let widenings =
-            [self.certificates.progress.next_tick(extra), self.flood.progress.next_tick(extra)];
-        widenings.into_iter().flatten().chain(self.grafts.next_tick(&self.pulses)).min()
-    }
-
     pub fn next_tick(&self, now: Time) -> Time {
         let others = [
             self.certificates.next_tick(),
             self.flood.next_tick(),
-            self.next_widening_or_graft(),
+            self.flood.progress.next_tick(),
+            self.grafts.next_tick(&self.pulses),
             self.pulses.next_tick(now),
             self.puller.next_tick(),
         ];

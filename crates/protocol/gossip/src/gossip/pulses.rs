@@ -51,9 +51,6 @@ impl Gossip {
             self.pulses.on_caught_up(cx.now, attested_at);
             self.repair.on_caught_up(cx.now);
         }
-        self.pulses.allowance.on_turn(cx.now);
-        let waits = [self.next_widening_or_graft(), self.pulses.overdue_at()];
-        self.pulses.allowance.expect_turn(cx.now, waits.into_iter().flatten().min());
         self.pulses.beats.beat(cx, &self.pulses.clock, &mut self.own_chains, key, out);
     }
 

@@ -19,7 +19,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Context, Height, HostId, Time};
 
-use crate::allowance::Allowance;
 use crate::config::{LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
 use crate::progress::NeighbourProgress;
 pub(crate) use clock::FleetClock;
@@ -55,8 +54,6 @@ impl Waiting {
 pub(crate) struct Pulses {
     pub clock: FleetClock,
     pub beats: Beats,
-    /// It starts afresh with each firm pulse.
-    pub allowance: Allowance,
     pub chains: KnownChains,
     /// The rank after the last pulse that each neighbour has sent or been sent.
     pub progress: NeighbourProgress<u64>,
@@ -134,7 +131,7 @@ impl Pulses {
         // A false hint must not have the host poll faster than its budget fills.
         let hinted = next.and_then(|clock| self.clock.hinted_time_of(clock));
         let sooner = |at: Time| overdue.min((at + PULSE_GRACE).max(arrived + POLL_COST));
-        Some(hinted.map_or(overdue, sooner) + self.allowance.extra)
+        Some(hinted.map_or(overdue, sooner))
     }
 
     /// Keeps a well-formed pulse of the sitting committee until the host has read its socket.
@@ -202,7 +199,6 @@ impl Pulses {
         self.clock.has_passed(arrived, pulse.clock());
         if pulse.is_firm() {
             self.firm = (Some(pulse.slot()), arrived);
-            self.allowance = Allowance::default();
             self.firm_height = Some(pulse.highest().0);
         }
         self.served.clear();

@@ -73,20 +73,6 @@ fn a_certificate_is_flooded_narrowly_where_the_tree_works() {
     assert!(world.certificates_sent <= 9 * 2000, "{}", world.certificates_sent);
 }
 
-#[test]
-fn a_lone_signature_brings_most_hosts_two_copies_of_its_certificate_and_one_of_its_block() {
-    let mut world = World::start(&genesis(1200, HOUR), |_| true);
-    world.outbreak(&input(1, 1, 100));
-    world.run(ms(35_000));
-    world.received.clear();
-    world.detect(world.ordinary()[0], input(2, 1, 100));
-    world.run(ms(2000));
-    assert!(world.hosts.keys().all(|&host| world.enforces(host, 2)));
-    let mut received = Vec::from_iter(world.ordinary().iter().map(|it| world.received[it]));
-    received.sort_unstable();
-    assert_eq!(received[received.len() / 2], 3 + 4, "four of them are pulses");
-}
-
 /// No graft has warned the hosts, and the next pulse would come too late.
 #[test]
 fn relays_that_fall_silent_at_an_outbreak_delay_no_host() {
@@ -159,38 +145,4 @@ fn a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse() {
         matches!(together.as_deref(), Some([Blocks { .. }, HashedPulse(..), ..])),
         "{together:?}"
     );
-}
-
-/// Returns how many messages the average ordinary host gets in 6 s. If the machine `stalls`, no such host runs for 300 ms.
-fn messages_after(stalls: bool) -> usize {
-    let mut world = World::start(&genesis(1200, HOUR), |_| true);
-    world.run(ms(5990) - world.now());
-    world.received.clear();
-    world.stalled =
-        (world.ordinary().into_iter().filter(|_| stalls).collect(), world.now() + ms(300));
-    world.run(ms(6000));
-    assert!(world.hosts.values().all(|host| host.not_ready_because().is_none()));
-    world.ordinary().iter().map(|host| world.received[host]).sum::<usize>() / world.ordinary().len()
-}
-
-#[test]
-fn a_stall_of_the_machine_makes_no_more_messages() {
-    let (calm, stalled) = (messages_after(false), messages_after(true));
-    assert!(stalled <= calm + 1, "{calm}, {stalled}");
-}
-
-#[test]
-fn a_lost_pulse_costs_a_host_two_copies_of_that_pulse_and_of_no_other() {
-    let mut world = World::start(&genesis(1200, HOUR), |_| true);
-    world.run(ms(5990) - world.now());
-    let has_ordinary_parent = |it: &HostId| {
-        world.hosts[it].overlay().parent.is_some_and(|it| world.ordinary().contains(&it))
-    };
-    let leaf = world.ordinary().into_iter().rfind(has_ordinary_parent).unwrap();
-    world.received.clear();
-    world.deaf.insert(leaf);
-    world.run(ms(100));
-    world.deaf.clear();
-    world.run(ms(5900));
-    assert_eq!(world.received[&leaf], 12 + 2);
 }

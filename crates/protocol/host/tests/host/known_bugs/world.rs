@@ -110,8 +110,6 @@ pub struct World {
     pub liars: Option<Liars>,
     /// These hosts reach each other, and no one else.
     pub cut_off: BTreeSet<HostId>,
-    /// These hosts get no core until that time.
-    pub stalled: (BTreeSet<HostId>, Time),
     /// These hosts hear nothing, and are still heard.
     pub deaf: BTreeSet<HostId>,
     /// The size of all the inputs that have been sent to members in candidates.
@@ -183,7 +181,6 @@ impl World {
             hosts,
             liars: None,
             cut_off,
-            stalled: Default::default(),
             deaf: BTreeSet::new(),
             candidate_bytes,
             pulls_from_members: 0,
@@ -243,10 +240,6 @@ impl World {
         let host = Host::new(self.now, setup, Recovery::new(self.genesis.clone())).unwrap();
         self.hosts.insert(me, host);
         self.post(me, Time::ZERO, Input::Date(self.now));
-    }
-
-    pub fn now(&self) -> Time {
-        self.now
     }
 
     /// The correct hosts that were not on the first committee.
@@ -356,14 +349,6 @@ impl World {
                     self.sockets.entry(to).or_default().push((from, message))
                 }
                 Input::Tick if self.ticks.get(&to) != Some(&at) => {}
-                input if at < self.stalled.1 && self.stalled.0.contains(&to) => {
-                    // The hosts get their turns in no useful order, and each reads its socket before its timers fire.
-                    let turn = self.stalled.1
-                        + Time::from_micros(Digest::of("turn", &to).word(0) % 20_000);
-                    let is_tick = matches!(input, Input::Tick);
-                    self.ticks.extend(is_tick.then_some((to, turn + Time::from_nanos(1))));
-                    self.post(to, turn + Time::from_nanos(is_tick.into()) - at, input)
-                }
                 input if self.hosts.contains_key(&to) => self.step(to, input),
                 Input::Message { from, message } => {
                     let mut liars = self.liars.take();
