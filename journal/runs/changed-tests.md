@@ -1090,4 +1090,4 @@ We did not find which change in between ended the miss, and made none for it. A 
 
 | Change | Verdict |
 |---|---|
-| `second_enrolment_speaks_for_operators.py` failed, because its import now prints three conflicts. It asserts that the import changed none of them, gives the two commands that its expectations need, and leaves the third | Awaiting a second reader |
+| `second_enrolment_speaks_for_operators.py` failed, because its import now prints three conflicts. It asserts that the import changed none of them, gives the two commands that its expectations need, and leaves the third | **Changed after it failed, looser, and accepted.** The import alone used to restore both lost decisions, and the operator must now give two commands. That is the rule in `docs/recovery.md`, so the old case was outdated. Its first fault, an import that succeeds in silence, still fails it, since three conflicts and exit code 1 are required. The last three checks are unchanged. The fleet still treats what an enrolment carries over as a decision, which the case no longer questions. It picks the conflicts by their order, and does not read their words |

@@ -41,9 +41,12 @@ Three parts of [the check of the promises](../../docs/promises.md) ran on d78cfb
 |---|---|---|
 | `rolled`, from 0.3.0, seed 9101 | 12,633 calls, 10,403 legitimate requests, 2,021 attacks | All held |
 | `servers`, seed 9101 | 23 faults, 35,456 calls, 46,414 legitimate requests, 8,093 attacks | All held |
-| `servers` again, with that seed, on ae0b103e | 25 faults, 45,327 calls, 68,973 legitimate requests, 8,482 attacks | Every promise held, but **the run failed:** the judge missed one of its 17 planted breaches, for S6. The judge is that of 0.3.0. The cause was not found, so this run says less about S6 |
+| `servers` again, with that seed, on ae0b103e | 25 faults, 45,327 calls, 68,973 legitimate requests, 8,482 attacks | Every promise held, but **the run failed:** the judge missed one of its 17 planted breaches, for S6. The judge is that of 0.3.0. The plant was at fault, as below |
 | `liars`, seed 9102 | 50 hosts, 31,287 calls, 593,006 lies | Safety held. **Deadlines broke:** three bugs were confirmed after 1.20 to 1.44 s, and six reached a first log after 1.05 to 1.64 s, near bad leaders or a storm of junk. The load was over 100, and there was no control |
 | `liars` again, with that seed, on ae0b103e | 50,598 calls, 487,714 lies, at a load of 10 to 20 | All held. Both the code and the load differed, so this does not show which ended the misses |
+
+The missed plant turns the last three legitimate requests to a harmed host into timeouts. In that record, all three met a server that the run had itself paused. The judge leaves such requests out of S6, and `planted.py` does not, though its plant of a slow request does.
+The judge did report all three under S3 and B4. Planted in the last three that met no pause, they were reported under S6 too. So the run's verdict on S6 stands. The plant is not mended, and can fail another run in this way.
 
 ## Leads
 
