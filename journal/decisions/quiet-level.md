@@ -61,7 +61,20 @@ An earlier rule for sites raised the level on entering any function with a named
 
 Under the rule for callers, no variant that met a quiet server ended it, and no other client lost a request to one. Its five ends were for the array in the parser, where it is always alert, as the usual build's were. But all 20 attacks on a quiet nginx ran on, of which the usual build undid 17. The rule for sites ends Redis far more often.
 
-The usual build's ends among Redis's five were all for `stale-name`. They were 0 of 24 in three earlier runs, and 1 and 10 in these, at a load of several hundred. We did not find the cause.
+The usual build's ends among Redis's five were all for `stale-name`. They were 0 of 24 in three earlier runs, and 1 and 10 in these, at a load of several hundred.
+
+They are no regression. A tester sent the same 24 variants to the usual build and to that of 0.3.0, on two cores, and counted the ends. Only 0.3.0 was a release build.
+
+| Once the detector's attack was signed | 0.3.0 | This version |
+|---|---|---|
+| No added load | 0 | 0 and 0 |
+| 40 busy loops on those cores, and then 80 | 0 and 0 | 0 and 0 |
+| The seven other agents were paused, so nothing more could be signed | 8, 9 and 10 | 9, 10, 10, 10 and 9 |
+
+The ends came from the same ten variants in both versions. The detector's attack signs only the use in `decrRefCount`. The third variant first uses the freed name elsewhere, and waits up to 1 s for a second signature. If none comes, that use goes ahead, as the manual says. The signed fault that follows cannot be contained, and the server ends with status 86. In a fleet that signs in time, the second signature protects all later variants too.
+So 1 end fits a second signature that was late, and 10 fit one that never came. That is an inference, since we did not have the first runs' logs, and the busy loops gave no end. They did make 0.3.0's wait run out twice, and that server ran on.
+
+Two things are unexplained, in both versions. With the agents paused, three or four variants ended the server after the hook had recovered, with no wait and no `undecided` fault. Beside 80 loops, three or four variants behind a `BLPOP` had no outcome within the 0.5 s that the tester's script waited.
 
 ## What we got wrong
 
