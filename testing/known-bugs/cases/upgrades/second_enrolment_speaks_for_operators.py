@@ -1,8 +1,8 @@
 """In a fleet that 0.2.0 founded, what a second enrolment carries over outweighs the decisions of a lost end.
 
 Trigger: a bug and all new signatures are observed. The lost end enforces both. After the loss the service is retired
-and enrolled, which gives both observations again, and the export is imported. The operator gives the commands that it prints
-for that bug and for new signatures.
+and enrolled, which gives both observations again, and the export is imported. The operator gives the commands that
+it prints for that bug and for new signatures.
 Control: an observation that an operator gives after the loss still holds.
 Before the fix: the import succeeds, while the bug and every new one are only observed.
 """
