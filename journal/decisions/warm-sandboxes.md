@@ -43,3 +43,20 @@ All on a machine that other work kept overloaded, so only large differences coun
 The gains of the hash and of the tallies were not timed by themselves. A test shows that a start reads under 1 MB.
 
 In separate groups niceness does nothing, and the server kept only 48% and 37%. So on a machine of under ten cores that has more work than cores, each start in the background is now followed by a rest, which holds the starts to a tenth of the machine. A detector's own are exempt. Its gain is reasoned: in three more runs the machine's other work changed the server's speed more than either version did.
+
+## The demo on a machine with stolen time
+
+`cordon demo` was unsteady with 2,000 hosts on one machine whose hypervisor took up to 30% of its time. In the worst run, 140 replay threads were waiting in `mkdir`, and three calls got no answer in 10 s.
+Every use of the code cache made its folder again, which locks the parent even if the folder exists, and the lab's hosts share that folder. It is now made only if it is missing. We did not confirm that this was the call in which they waited, and these runs are too few to show a gain.
+
+| Program | Stolen up to the 90%, % | Last host, ms | Cores busy | Broken |
+|---|---|---|---|---|
+| Before | Not known | Not finished: the start took 133 s, for an unknown reason | | |
+| Before | 30 | 1,125 | 16.4 | `log_deadline`, `explicit_busy` |
+| 0.3.0 | Not known | 501 | 5.7 | None |
+| Before, beside a compiler and a profiler | 21 | 1,077 | 9.4 | `log_deadline` |
+| Before, beside a compiler | 18 | 647 | 5.0 | None |
+| After | 18 | 492 | 7.6 | `log_deadline` |
+| After | 0 | 216 | 2.8 | None |
+
+A background start that holds a shared lock at a low priority may hold up other hosts' replays. A comparison with 0.3.0 on a quiet machine is still to be made.

@@ -179,7 +179,10 @@ fn unpack_in(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, Er
 
 /// The programs in the cache are run, so nobody else may be able to change them.
 fn enter(cache: &Path) -> io::Result<(PathBuf, File)> {
-    DirBuilder::new().recursive(true).mode(0o700).create(cache)?;
+    // `mkdir` locks the parent even if the folder exists, so agents that share a cache would queue for it.
+    if !cache.is_dir() {
+        DirBuilder::new().recursive(true).mode(0o700).create(cache)?;
+    }
     let cache = cache.canonicalize()?;
     let guard = File::open(&cache)?;
     let status = guard.metadata()?;
