@@ -121,7 +121,9 @@ def in_the_servers(h):
     changes = {"asked": dropped, "log": {"reply": {"entries": entries}}}
     yield "S5", servers.revocations_lift, variants + h.of["log"][-1:], lambda event: changes[event["what"]]
     yield "S6", servers.attacks_are_stopped, under_harm(again)[-3:], passed
-    yield "S6", servers.legitimate_is_served, under_harm(served)[-3:], {"reply": None, "error": "TimeoutError"}
+    # S6 says nothing of a server that the run has itself paused.
+    awake = [call for call in under_harm(served) if not servers.met(h, call["host"], call["sent"], call["at"], ["pause"])]
+    yield "S6", servers.legitimate_is_served, awake[-3:], {"reply": None, "error": "TimeoutError"}
     yield "S7", servers.detection, list(servers.outbreaks(h))[:3], {"bug": "tally/unheard-of"}
     if h.is_timed:
         slow = [call for call in under_harm(served) if not servers.met(h, call["host"], call["at"] - 9, call["at"], ALL)]

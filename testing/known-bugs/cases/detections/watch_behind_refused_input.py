@@ -1,7 +1,7 @@
 """One input that the agent keeps refusing stops `cordon watch` from submitting an exploit.
 
 Trigger: the host lacks the module of a new build, so it answers 429 to an input that is covered. A new crash comes after that one.
-Control: the same host accepts another new exploit that is posted to it, and the fleet blocks that.
+Control: the same host accepts another new exploit that is posted to it, and the fleet blocks that. It refuses the covered input throughout.
 Before the fix: the covered input is sent again and again, and the crash behind it is never submitted.
 """
 
@@ -21,6 +21,7 @@ def case():
     wait_for(lambda: any(it["kind"] == "add_build" for it in host.log()))
     wait_for(lambda: host.detect(bug(2))[0] == 202 or member.blocks(bug(2)))
     wait_for(lambda: member.blocks(bug(2)))
+    assert host.detect(bug(1))[0] == 429
 
     crashes = WORK / "crashes"
     crashes.mkdir()
@@ -29,3 +30,4 @@ def case():
     wait_for(lambda: "429" in watcher.said())
     (crashes / "crash-2").write_bytes(bug(3))
     expect(eventually(lambda: member.blocks(bug(3))), "the crash behind a refused input is confirmed")
+    assert host.detect(bug(1))[0] == 429

@@ -1,7 +1,7 @@
 """After an error of its feed, `cordon watch` neither exits nor reads again while the agent refuses an input that it holds.
 
 Trigger: a host that lacks a new build's module refuses a harmless input. The fuzzer's folder is deleted and made again.
-Control: the host takes a new exploit that is sent to it directly, and the watcher has not exited.
+Control: the host takes a new exploit that is sent to it directly, refuses the harmless one throughout, and the watcher has not exited.
 Before the fix: a crash in the new folder is never submitted.
 """
 
@@ -20,6 +20,7 @@ def case():
     with host.hold_up_module(other):
         spawn("upgrade", other, "--config", fleet.config)  # It waits for every host to have the module.
         wait_for(lambda: any(it["kind"] == "add_build" for it in host.log()))
+        assert host.detect(bug(1, slot=3))[0] == 429
         crashes = WORK / "crashes"
         crashes.mkdir()
         (crashes / "crash-1").write_bytes(bug(1, slot=3))
@@ -32,3 +33,4 @@ def case():
         wait_for(lambda: host.detect(bug(3))[0] == 202 or member.blocks(bug(3)))
         assert watcher.poll() is None
         expect(eventually(lambda: member.blocks(bug(2))), "the crash in the new folder is confirmed")
+        assert host.detect(bug(1, slot=3))[0] == 429
