@@ -128,6 +128,11 @@ fn a_released_fleet_moves_a_harness_to_a_real_server() {
 }
 
 #[test]
+fn a_detection_that_a_harness_saved_is_signed_on_the_server_that_replaces_it() {
+    run_isolated("crates/tools/cordon/tests/transcripts/saved_to_server.md");
+}
+
+#[test]
 fn samples_of_unknown_formats_are_refused_by_name_and_left_alone() {
     run_isolated("crates/tools/cordon/tests/transcripts/unknown_formats.md");
 }
