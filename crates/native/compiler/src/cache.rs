@@ -1,7 +1,10 @@
 //! Files that are built once and then kept, each under a digest of all that it is built from.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -40,6 +43,20 @@ pub(crate) fn get_or_build(
         fs::rename(&built, &path).map_err(Error::file(&path))?;
     }
     Ok(path)
+}
+
+/// Returns a cached folder that holds these programs, each of which is a name and a shell script.
+pub fn script_folder(scripts: &BTreeMap<String, String>) -> Result<PathBuf, Error> {
+    get_or_build("bin", blake3::hash(format!("{scripts:?}").as_bytes()), |scratch| {
+        let folder = scratch.join("bin");
+        fs::create_dir(&folder).map_err(Error::file(&folder))?;
+        scripts.iter().try_for_each(|(name, body)| {
+            let path = folder.join(name);
+            let file = File::options().write(true).create_new(true).mode(0o755).open(&path);
+            file.and_then(|mut it| writeln!(it, "#!/bin/sh\n{body}").and_then(|()| it.sync_all()))
+                .map_err(Error::file(&path))
+        })
+    })
 }
 
 /// Like [`get_or_build`], for a file that comes of a user's sources. There is no end to those, so building

@@ -16,6 +16,7 @@ mod switches;
 mod wraps;
 
 pub use allocators::Allocator;
+pub use cache::script_folder;
 pub use driver::{Language, command, exec};
 pub use error::Error;
 pub use harness::Unit;

@@ -2,16 +2,16 @@
 //!
 //! Many builds ignore `CC`, as most of Debian's rules do, and would silently make a server with no checks.
 
-use std::ffi::OsString;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::path::PathBuf;
 use std::process::Command;
-use std::{env, fs, io};
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
-/// The file that a compiler's stand-in leaves beside itself.
-const USED: &str = "used";
+/// This variable names an empty file, to which a compiler's stand-in writes.
+const USED: &str = "CORDON_WRAP_USED";
 
 #[derive(clap::Args)]
 pub struct Wrap {
@@ -22,20 +22,21 @@ pub struct Wrap {
 
 impl Wrap {
     pub fn run(self) -> Result<()> {
-        let folder = stand_ins().context("cannot write the compilers' stand-ins")?;
         let path = env::var_os("PATH").unwrap_or_default();
-        let path =
-            env::join_paths([folder.path().into()].into_iter().chain(env::split_paths(&path)))?;
+        let folder = stand_ins(&path).context("cannot write the compilers' stand-ins")?;
+        let path = env::join_paths([folder].into_iter().chain(env::split_paths(&path)))?;
+        let used = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
         // Debian's flags for link-time optimisation are gcc's.
         let options = env::var("DEB_BUILD_OPTIONS").unwrap_or_default() + " optimize=-lto";
         let (program, arguments) = self.command.split_first().expect("the command is required");
         let mut command = Command::new(program);
         command.args(arguments).env("PATH", path).env("DEB_BUILD_OPTIONS", options.trim());
+        command.env(USED, used.path());
         let status =
             command.status().with_context(|| format!("cannot run {}", program.display()))?;
         ensure!(status.success(), "{} failed, with {status}", program.display());
         ensure!(
-            folder.path().join(USED).exists(),
+            used.as_file().metadata()?.len() > 0,
             "the build called neither cc nor gcc, so nothing that it made has checks; clean it first, \
              or if it names its compiler in another way, have it use `cordon cc`"
         );
@@ -43,26 +44,26 @@ impl Wrap {
     }
 }
 
-fn stand_ins() -> Result<tempfile::TempDir> {
-    let folder = tempfile::Builder::new().prefix("cordon-wrap-").tempdir()?;
-    let quote = |it: &Path| shlex::try_quote(&it.to_string_lossy()).map(String::from);
-    let (cordon, used) = (quote(&env::current_exe()?)?, quote(&folder.path().join(USED))?);
-    for (subcommand, names) in [("cc", ["cc", "gcc"]), ("c++", ["c++", "g++"])] {
+/// They stay in the user's cache, because CMake and Meson save a compiler's whole path for later commands.
+fn stand_ins(path: &OsStr) -> Result<PathBuf> {
+    let cordon = shlex::try_quote(&env::current_exe()?.to_string_lossy())?.into_owned();
+    let files = env::split_paths(path).filter_map(|it| fs::read_dir(it).ok()).flatten().flatten();
+    let names = files.filter_map(|it| it.file_name().into_string().ok());
+    let is_version = |it: &&str| it.parse::<u8>().is_ok();
+    let versions =
+        names.filter_map(|it| Some(format!("-{}", it.strip_prefix("gcc-").filter(is_version)?)));
+    let versions = Vec::from_iter(versions.chain([String::new()]));
+    // It only shrinks debug data, and fails on the kind that clang writes.
+    let mut scripts = BTreeMap::from([("dwz".into(), String::new())]);
+    for (subcommand, gnu) in [("cc", "gcc"), ("c++", "g++")] {
         // Clang warns of other things than gcc. But `configure` makes warnings errors to learn what the compiler has.
         let lenient = r#"case "$*" in *conftest*) ;; *-Werror*) set -- "$@" -Wno-error ;; esac"#;
-        let script = format!(": >{used}\n{lenient}\nexec {cordon} {subcommand} \"$@\"");
-        for name in names {
-            for prefix in ["", "x86_64-linux-gnu-"] {
-                write_script(&folder.path().join(format!("{prefix}{name}")), &script)?;
-            }
+        let mark = format!(r#"[ ! -w "${USED}" ] || echo >"${USED}""#);
+        let script = format!("{mark}\n{lenient}\nexec {cordon} {subcommand} \"$@\"");
+        for name in versions.iter().map(|it| format!("{gnu}{it}")).chain([subcommand.into()]) {
+            scripts.insert(format!("x86_64-linux-gnu-{name}"), script.clone());
+            scripts.insert(name, script.clone());
         }
     }
-    // It only shrinks debug data, and fails on the kind that clang writes.
-    write_script(&folder.path().join("dwz"), "")?;
-    Ok(folder)
-}
-
-fn write_script(path: &Path, body: &str) -> io::Result<()> {
-    let mut file = fs::File::options().write(true).create_new(true).mode(0o755).open(path)?;
-    io::Write::write_all(&mut file, format!("#!/bin/sh\n{body}\n").as_bytes())
+    Ok(cordon_compiler::script_folder(&scripts)?)
 }
