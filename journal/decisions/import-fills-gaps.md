@@ -20,7 +20,7 @@ The comparison is separate from the filling, and reads only the two final states
 
 ## The rules
 
-- A signature that a detector got signed is no decision. An export's revocation, or its observers for that entry, replace it.
+- A signature that a detector got signed is no decision. An export's revocation, or its observers for that entry, replace it. Once its observers have been named, even as nobody, it is a decision. A tester found that the first version revoked such an entry, and exited with 0.
 - An export's `observe off` is copied too, so that an earlier export meets a decision.
 - One kind of note stays: that an entry of the export was revoked and allowed. An allowed bug has no standing of its own, so an earlier export would otherwise fill it in.
 - No ordinary command signs or revokes an allowed bug, since that needs the export's exploit. `import --take N` does.

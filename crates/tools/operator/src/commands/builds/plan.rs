@@ -135,10 +135,14 @@ impl Planner<'_> {
             let mut names = self.services.names_of(self.here(bug)).into_iter();
             is_import && names.any(|to| is_foreign(&Moved { from: bug, to }))
         };
+        // To say who observes a bug, even nobody, is to decide that it stays signed.
+        let has_observers =
+            |bug| is_import && self.services.named_observers(self.here(bug)).is_some();
         let is_undecided = |&it: &BugId| {
             self.last_word(it).is_none()
                 && !kept.contains(&self.first_name(it))
                 && !was_allowed_elsewhere(it)
+                && !has_observers(it)
         };
         self.plan.outweighed = bugs.filter(is_undecided).collect();
     }
