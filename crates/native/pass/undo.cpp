@@ -199,13 +199,15 @@ private:
     void logEffects(Instruction &instruction) {
         const DataLayout &layout = module.getDataLayout();
         if (auto *store = dyn_cast<StoreInst>(&instruction)) {
-            if (isStrongerThanMonotonic(store->getOrdering())) commit();
+            if (isStrongerThanMonotonic(store->getOrdering())) callRuntime(builder, "fence", {});
             if (store->isAtomic() || isSharedWord(*store)) return logAtomicStore(*store);
             save(store->getPointerOperand(), builder.getInt64(layout.getTypeStoreSize(store->getValueOperand()->getType())));
         } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
             logAtomicUpdate(*update);
         } else if (auto *exchange = dyn_cast<AtomicCmpXchgInst>(&instruction)) {
-            commitAndReport(*exchange, exchange->getPointerOperand());
+            logExchange(*exchange, exchange->getPointerOperand(), exchange->getNewValOperand());
+        } else if (isa<FenceInst>(instruction)) {
+            callRuntime(builder, "fence", {});
         } else if (auto *fill = dyn_cast<MemIntrinsic>(&instruction)) {
             save(fill->getRawDest(), fill->getLength());
         } else if (auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction)) {
@@ -233,8 +235,9 @@ private:
     }
 
     // Such an operation cannot be repeated, so the first report lets any rewind finish.
-    void commitAndReport(Instruction &update, Value *variable) {
-        commit();
+    void logExchange(Instruction &update, Value *variable, Value *operand) {
+        if (variable->getType()->getPointerAddressSpace()) return commit();
+        callRuntime(builder, "exchanging", {variable, builder.getInt64(module.getDataLayout().getTypeStoreSize(operand->getType()))});
         if (!needsEntry(variable)) return;
         before(&update);
         runtime.call(builder, "cordon_undo_loaded", {variable}, builder.getInt1Ty());
@@ -271,7 +274,7 @@ private:
         unsigned size = update.getType()->getPrimitiveSizeInBits() / 8;
         if (!update.use_empty() || isStrongerThanMonotonic(update.getOrdering()) ||
                 !(adds || update.getOperation() == AtomicRMWInst::Sub) || (size != 4 && size != 8))
-            return commitAndReport(update, update.getPointerOperand());
+            return logExchange(update, update.getPointerOperand(), update.getValOperand());
         callRuntime(builder, "adding", {update.getPointerOperand()});
         // The addition may fault, and then there is nothing to subtract.
         before(update.getNextNode());

@@ -31,7 +31,7 @@ const Row Rows[] = {
      "pcre2_get_ovector_count_8 pcre2_get_ovector_pointer_8 SSL_get_fd SSL_pending SSL_in_init SSL_get_shutdown "
      "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data SSL_get_rbio SSL_get_wbio SSL_get_rfd SSL_get_wfd "
      "SSL_get_SSL_CTX SSL_version SSL_get_version SSL_session_reused SSL_get_servername SSL_get_current_cipher "
-     "SSL_CIPHER_get_name"},
+     "SSL_CIPHER_get_name CRYPTO_memcmp"},
     // Only with the commands that `effectsOfCall` accepts.
     {{Effect::None}, "BIO_ctrl:pilp"},
     {{Effect::None, NoArgument, NoArgument, true},
@@ -69,6 +69,8 @@ const Row Rows[] = {
     {{Effect::Helper, NoArgument, NoArgument, false, "looking"}, "access"},
     {{Effect::Helper, NoArgument, NoArgument, false, "seek"}, "lseek:ili"},
     {{Effect::Helper, NoArgument, NoArgument, false, "new_lock"}, "pthread_mutex_init:pp pthread_rwlock_init:pp pthread_cond_init:pp"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "end_lock"}, "pthread_rwlock_destroy:p"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "once"}, "pthread_once:pp"},
     {{Effect::Helper, NoArgument, NoArgument, false, "copy_through"}, "memccpy:ppil"},
     {{Effect::Helper, 1, 144, false, "looking"}, "stat lstat fstat"},
     {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
@@ -134,7 +136,7 @@ const Row Rows[] = {
     {{Effect::WritesFixed, 2, 56, true}, "strptime"},
     {{Effect::WritesFixed, 1, 26, true}, "ctime_r asctime_r"},
     {{Effect::WritesCounted, 0, 2}, "memcpy memmove mempcpy memset strncpy stpncpy"},
-    {{Effect::WritesCounted, 0, 1}, "bzero explicit_bzero"},
+    {{Effect::WritesCounted, 0, 1}, "bzero explicit_bzero OPENSSL_cleanse"},
     {{Effect::Helper, NoArgument, NoArgument, true, "format_date"}, "strftime:plpp"},
     {{Effect::Helper, NoArgument, NoArgument, false, "format_address"}, "inet_ntop:ippi"},
     {{Effect::Copies}, "strcpy stpcpy"},

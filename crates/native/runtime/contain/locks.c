@@ -286,6 +286,12 @@ static int unlock(void *lock, enum lock_kind kind) {
 int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) { return unlock(mutex, MUTEX); }
 int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) { return unlock(lock, held_as(lock)); }
 
+/* The pass calls this before `pthread_rwlock_destroy`, which does nothing in the C library. But the lock's memory may then be
+ * put to another use, so no rewind may need to take it back. */
+void cordon_undo_end_lock(const void *lock) {
+    if (find(lock)) cordon_undo_commit();
+}
+
 /* ---- Rewinds. */
 
 void cordon_copy_holdings(struct holdings *to, const struct holdings *from) {

@@ -1,4 +1,5 @@
-/* Relaxed atomic operations, and volatile stores. Other threads use the same variables meanwhile, so a rewind must keep their changes. */
+/* Atomic operations, and volatile stores. Other threads use the same variables meanwhile, so a rewind must keep their changes. */
+#include <pthread.h>
 #include <sys/single_threaded.h>
 
 #include "undo.h"
@@ -65,6 +66,27 @@ static void count(void) {
     cordon_undo.atomic_count++;
     cordon_undo_log.has_used_atomics = true;
     spoil_reply();
+}
+
+/* An atomic operation tells nobody anything in a process that has one thread and shares no memory. Libraries count their
+ * references with them whether or not the program has threads. Making a thread or sharing a mapping commits. */
+static bool is_alone(void) { return __libc_single_threaded && !cordon_has_shared_memory(); }
+
+/* The pass calls this before a fence, or a store that implies one. */
+void cordon_undo_fence(void) {
+    if (!cordon_undo_open() || !is_alone()) cordon_undo_commit();
+}
+
+/* The pass calls this before any other operation that another thread could act on. */
+void cordon_undo_exchanging(void *variable, size_t size) {
+    cordon_undo_fence();
+    cordon_undo_save(variable, size);
+}
+
+/* Only the call that runs the function, or waits for it, has any effect. */
+void cordon_undo_once(const pthread_once_t *once) {
+    enum { DONE = 2 };
+    if (!(__atomic_load_n(once, __ATOMIC_ACQUIRE) & DONE)) cordon_undo_commit();
 }
 
 static void subtract(void *noted) {

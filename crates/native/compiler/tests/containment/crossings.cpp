@@ -69,7 +69,10 @@ char *pool = (char *)calloc(1, 4096);
 time_t moment = 1000000000;
 timespec never = {1L << 40, 0};
 pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
+pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER, unusedLock = PTHREAD_RWLOCK_INITIALIZER;
+void doNothing() {}
+pthread_once_t once = PTHREAD_ONCE_INIT;
+const int firstOnce = pthread_once(&once, doNothing);
 #define UNDER_MUTEX(call) WORK(add(call), add(1), add(pthread_mutex_unlock(&mutex)))
 #define UNDER_TABLE(call) WORK(add(call), add(1), add(pthread_rwlock_unlock(&table)))
 
@@ -126,6 +129,7 @@ const work works[] = {
     WORK(add(SSL_is_init_finished(SESSION), SSL_get_ex_data(SESSION, 0), SSL_get_error(SESSION, 1), ERR_peek_error()), ERR_clear_error()),
     WORK(add(BIO_get_ktls_send(SSL_get_wbio(SESSION)), BIO_get_ktls_recv(SSL_get_rbio(SESSION)))),
     WORK(add(SSL_get_rfd(SESSION), SSL_get_wfd(SESSION), SSL_get_SSL_CTX(SESSION))),
+    WORK(add(CRYPTO_memcmp(TEXT, "13", 2) != 0), memset(OUT, 1, 9), OPENSSL_cleanse(OUT + 4, 30)),
     WORK(add(SSL_version(SESSION), SSL_session_reused(SESSION), SSL_get_servername(SESSION, 0)), addText(SSL_get_version(SESSION))),
     WORK(addText(SSL_CIPHER_get_name(SSL_get_current_cipher(SESSION)))),
     WORK(addText(strerror(EPIPE)), addText(strerror(9999)), addText(strerrordesc_np(EPIPE)), addText(gai_strerror(EAI_NONAME))),
@@ -165,6 +169,7 @@ const work works[] = {
     UNDER_MUTEX(pthread_mutex_trylock(&mutex)),
     UNDER_MUTEX(pthread_mutex_timedlock(&mutex, &never)),
     UNDER_MUTEX(pthread_mutex_clocklock(&mutex, CLOCK_MONOTONIC, &never)),
+    WORK(add(pthread_once(&once, doNothing), pthread_rwlock_destroy(&unusedLock))),
     UNDER_TABLE(pthread_rwlock_rdlock(&table)),
     UNDER_TABLE(pthread_rwlock_wrlock(&table)),
     UNDER_TABLE(pthread_rwlock_tryrdlock(&table)),
