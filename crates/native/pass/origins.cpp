@@ -19,6 +19,9 @@ using namespace llvm;
 namespace cordon {
 namespace {
 
+// A pool's function passes each block that it is given through a call of this name.
+constexpr const char *TakeHook = "cordon_pool_take";
+
 using Values = SmallPtrSet<Value *, 16>;
 
 // Collects all that `value` may be calculated from. The code is not optimised yet, so this looks through variables.
@@ -99,8 +102,14 @@ void keepOnHeap(CallBase &call) {
 }
 
 struct Pool {
-    Argument *bytes;
+    Value *bytes; // An argument, or a constant.
     bool isUninitialised;
+};
+
+// A function of a pool that is given one of its blocks.
+struct Taker {
+    Argument *block;
+    bool frees;
 };
 
 class Marker {
@@ -120,25 +129,43 @@ public:
             if (forwarded.contains(function)) calls[function] = allocatingCalls(*function);
         }
         for (auto &[function, list] : calls) mark(*function, list);
+        for (const Taker &taker : takers) hookBlock(taker);
         return keys;
     }
 
 private:
-    // `cordon cc` passes service.toml's `allocators` as lines of `size`, `uninitialised` and `function`, with spaces.
+    static Argument *argumentAt(Function &function, StringRef position) {
+        unsigned number = 0;
+        return to_integer(position, number) && number && number <= function.arg_size() ? function.getArg(number - 1) : nullptr;
+    }
+
+    // Returns false if the function's type does not fit the setting.
+    bool list(Function &function, StringRef first, StringRef second) {
+        if (first == "frees" || first == "takes") {
+            Argument *block = argumentAt(function, second);
+            if (!block || !block->getType()->isPointerTy()) return false;
+            takers.push_back({block, first == "frees"});
+            return true;
+        }
+        Value *bytes = argumentAt(function, first);
+        if (uint64_t fixed = 0; first.consume_front("=") && to_integer(first, fixed))
+            bytes = ConstantInt::get(Type::getInt64Ty(module.getContext()), fixed);
+        if (!bytes || !bytes->getType()->isIntegerTy() || !function.getReturnType()->isPointerTy()) return false;
+        listed[&function] = {bytes, second == "true"};
+        return true;
+    }
+
+    // `cordon cc` passes service.toml's `allocators` as the lines that `Allocator::settings` describes.
     void findListed() {
-        const char *list = getenv("CORDON_ALLOCATORS");
-        for (StringRef line : split(list ? list : "", '\n')) {
-            auto [number, rest] = line.split(' ');
-            auto [isUninitialised, name] = rest.split(' ');
-            unsigned position = 0;
-            if (!to_integer(number, position) || !position) continue;
+        const char *settings = getenv("CORDON_ALLOCATORS");
+        for (StringRef line : split(settings ? settings : "", '\n')) {
+            auto [first, rest] = line.split(' ');
+            auto [second, name] = rest.split(' ');
+            areBlocksReturnable |= first == "frees" || first == "takes";
             for (Function &function : module) {
-                if (function.isDeclaration() || sourceName(function.getName()) != name) continue;
-                if (!function.getReturnType()->isPointerTy() || position > function.arg_size() ||
-                    !function.getArg(position - 1)->getType()->isIntegerTy()) {
-                    continue;
-                }
-                listed[&function] = {function.getArg(position - 1), isUninitialised == "true"};
+                if (name.empty() || sourceName(function.getName()) != name) continue;
+                if (function.isDeclaration() && first.starts_with("=")) sizeless.insert(&function);
+                if (function.isDeclaration() || !list(function, first, second)) continue;
                 sites.publishAllocator(name);
                 // A compiler's cache does not see the list, so `cordon service build` compares the whole setting.
                 sites.publishAllocator(line);
@@ -149,7 +176,7 @@ private:
     bool mayAllocate(CallBase &call) {
         if (call.isInlineAsm() || isa<IntrinsicInst>(call) || call.onlyReadsMemory()) return false;
         Function *callee = call.getCalledFunction();
-        if (callee && isLibraryAllocator(callee->getName())) return true;
+        if (callee && (isLibraryAllocator(callee->getName()) || sizeless.contains(callee))) return true;
         if (callee && !callee->isDeclarationForLinker())
             return listed.contains(callee) || !forwardedCalls(*callee).empty();
         LibFunc known;
@@ -232,7 +259,7 @@ private:
         return all_of(sourcesOf(returned), [&](Value *source) {
             auto *call = dyn_cast<CallBase>(source);
             if (!call) return isVariable(source) || isa<ConstantPointerNull>(source);
-            const Argument *size = listed.lookup(call->getCalledFunction()).bytes;
+            auto *size = dyn_cast_or_null<Argument>(listed.lookup(call->getCalledFunction()).bytes);
             return size && is_contained(forwarded.lookup(&function), call) && isSameSize(call->getArgOperand(size->getArgNo()));
         });
     }
@@ -242,10 +269,18 @@ private:
             auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
             if (!exit || block.getTerminatingMustTailCall() || returnsStandIn(function, pool, exit->getReturnValue())) continue;
             IRBuilder<> builder(exit);
+            const unsigned traits = (pool.isUninitialised ? CORDON_UNINITIALISED : 0) | (areBlocksReturnable ? CORDON_RETURNABLE : 0);
             Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(pool.bytes, builder.getInt64Ty()),
-                                  builder.CreateOr(number, pool.isUninitialised ? CORDON_UNINITIALISED : 0)};
+                                  builder.CreateOr(number, traits)};
             exit->setOperand(0, runtime.call(builder, PoolHook, arguments, builder.getPtrTy()));
         }
+    }
+
+    // The pool's own code must see its own block, and not the stand-in that its caller has had.
+    void hookBlock(const Taker &taker) {
+        IRBuilder<> builder(&*taker.block->getParent()->getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+        CallInst *own = runtime.call(builder, TakeHook, {taker.block, builder.getInt32(taker.frees)}, builder.getPtrTy());
+        taker.block->replaceUsesWithIf(own, [&](Use &use) { return use.getUser() != own; });
     }
 
     Module &module;
@@ -253,6 +288,10 @@ private:
     Runtime runtime;
     TargetLibraryInfoImpl library;
     DenseMap<Function *, Pool> listed;
+    // Other files' allocators whose blocks have a fixed size, and whose calls therefore do not look like allocations.
+    SmallPtrSet<Function *, 4> sizeless;
+    SmallVector<Taker> takers;
+    bool areBlocksReturnable = false;
     DenseMap<Function *, SmallVector<CallBase *>> forwarded;
     std::vector<uint64_t> keys;
 };
@@ -265,9 +304,9 @@ void guardPoolHooks(Function &function) {
     const Runtime runtime(*function.getParent());
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
         auto *call = dyn_cast<CallInst>(instruction);
-        if (!call || call->getCalledOperand()->getName() != PoolHook) continue;
+        if (!call || !is_contained({StringRef(PoolHook), StringRef(TakeHook)}, call->getCalledOperand()->getName())) continue;
         // `-fcordon-bare-pools` is described in compiler/src/switches.rs.
-        if (getenv("CORDON_BARE_POOLS")) {
+        if (getenv("CORDON_BARE_POOLS") && call->getCalledOperand()->getName() == PoolHook) {
             call->replaceAllUsesWith(call->getArgOperand(0));
             call->eraseFromParent();
             continue;

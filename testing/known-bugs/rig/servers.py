@@ -30,11 +30,11 @@ int main(int count, char **words) {
 """
 
 
-def command_server(name, source, main=MAIN, flags=()):
+def command_server(name, source, main=MAIN, flags=(), settings=""):
     """Builds a server, which by default takes each read for one request, and returns its folder."""
     (folder := WORK / "services" / name).mkdir(parents=True)
     (folder / "server.c").write_text(commands_source(source) + main)
-    (folder / "service.toml").write_text(f'name = "{name}"\ncommand = ["./server", "7000"]\n')
+    (folder / "service.toml").write_text(f'name = "{name}"\ncommand = ["./server", "7000"]\n{settings}')
     cordon("cc", "-O2", "-w", "-o", "server", "server.c", *flags, cwd=folder)
     cordon("service", "build", folder)
     return folder

@@ -163,8 +163,7 @@ pub fn command(
     let mut plugin = OsString::from("-fpass-plugin=");
     plugin.push(parts::pass()?);
     let allocators = allocators::listed(folder)?;
-    let allocators =
-        allocators.iter().map(|it| format!("{} {} {}\n", it.size, it.uninitialised, it.function));
+    let allocators = allocators.iter().flat_map(|it| &it.settings).map(|it| format!("{it}\n"));
 
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());

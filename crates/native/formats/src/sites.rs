@@ -126,11 +126,11 @@ impl Sites {
     }
 
     /// Whether some file was compiled with other settings for that allocator. Version 0.2.0 recorded none.
-    pub fn has_other_setting(&self, function: &str, size: usize, uninitialised: bool) -> bool {
-        let wanted = format!("{size} {uninitialised} {function}");
-        self.allocators
-            .iter()
-            .any(|it| it.splitn(3, ' ').nth(2) == Some(function) && **it != *wanted)
+    pub fn has_other_settings(&self, function: &str, wanted: &[String]) -> bool {
+        let recorded =
+            self.allocators.iter().filter(|it| it.splitn(3, ' ').nth(2) == Some(function));
+        let recorded = BTreeSet::from_iter(recorded);
+        !recorded.is_empty() && recorded != BTreeSet::from_iter(wanted)
     }
 
     /// Adds the table of another file of the same program.

@@ -18,8 +18,9 @@ enum {
 
 /* A heap block's tag holds the number of its origin above this many other bits. */
 enum { CORDON_ORIGIN_SHIFT = 12, CORDON_UNIT_ORIGINS_MAX = 1 << 16 };
-/* A pool's allocator adds this to the origin if its block's bytes mean nothing. */
-enum { CORDON_UNINITIALISED = 1 };
+/* A pool's allocator adds the first to the origin if its block's bytes mean nothing, and the second if the program may hand the
+ * block back to the pool. */
+enum { CORDON_UNINITIALISED = 1, CORDON_RETURNABLE = 2 };
 
 /* Variables are followed, and stack variables also preceded, by bytes that belong to no object. */
 enum { CORDON_PAD_BEFORE = 16 };

@@ -153,7 +153,7 @@ fn the_table_has_each_allocators_whole_setting() {
     let folder = Folder::new();
     folder.compile("-c allocators.c");
     let sites = Sites::read(&std::fs::read(folder.path("allocators.o")).unwrap()).unwrap();
-    let differs = [(2, false), (1, false), (2, true)]
-        .map(|(size, raw)| sites.has_other_setting("pool_alloc", size, raw));
+    let differs = ["2 false", "1 false", "2 true"]
+        .map(|it| sites.has_other_settings("pool_alloc", &[format!("{it} pool_alloc")]));
     assert_eq!(differs, [false, true, true]);
 }

@@ -132,9 +132,6 @@ impl Config {
                     .into(),
             );
         }
-        match self.allocators.iter().find(|allocator| allocator.size == 0) {
-            Some(it) => Err(format!("the `size` of {} must count arguments from 1", it.function)),
-            None => Ok(self),
-        }
+        Ok(self)
     }
 }
