@@ -15,6 +15,7 @@
 
 #include "gaps.h"
 #include "endings.h"
+#include "fields.h"
 #include "harness.h"
 #include "library.h"
 #include "sharing.h"
@@ -332,6 +333,7 @@ void Checker::run() {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
             if (call->isIndirectCall()) checkCallee(*call);
             checkLibraryCall(*call, *this);
+            checkField(*call, *this);
             checkEnding(*call, *this);
             if (waits(*call)) announceWait(*call);
             noteElements(*call);
@@ -576,12 +578,15 @@ void Checker::labelForCrashes(Instruction &access) {
         label(afterCall(*call), CORDON_ACCESS_IS_NO_CALL | CORDON_ACCESS_ENDS);
 }
 
-// With these flags, the mask has CORDON_FOLLOWS_SCOPES if everything is watched or a signature names the call.
+Value *Checker::isWatched(IRBuilder<> &builder) {
+    Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
+    return builder.CreateIsNotNull(builder.CreateAnd(mask, CORDON_FOLLOWS_SCOPES));
+}
+
 void Checker::checkCallee(CallBase &call) {
     Constant *site = siteOf(call, 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
     IRBuilder<> builder(&call);
-    Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
-    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(builder.CreateAnd(mask, CORDON_FOLLOWS_SCOPES)), &call));
+    builder.SetInsertPoint(rarely(isWatched(builder), &call));
     runtime.callSparingly(builder, "cordon_check_call", {site, call.getCalledOperand()});
     labelForCrashes(call);
 }

@@ -25,6 +25,8 @@ public:
     // The same, except that it is `b` for `a + (b - a)`. It may add a call.
     llvm::Value *trueBaseOf(llvm::IRBuilder<> &builder, llvm::Constant *site, llvm::Value *address);
     void checkRange(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, bool writes);
+    // Whether everything is watched, or a signature names one of the latest sites that have CORDON_SITE_ESCAPES.
+    llvm::Value *isWatched(llvm::IRBuilder<> &builder);
     // Makes a crash in the code that follows a fault of `access`.
     void labelForCrashes(llvm::Instruction &access);
 

@@ -14,6 +14,7 @@
 
 #include "checks.h"
 #include "copies.h"
+#include "fields.h"
 #include "gaps.h"
 #include "gates.h"
 #include "harness.h"
@@ -63,6 +64,7 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
                 auto *call = dyn_cast<CallBase>(&instruction);
                 if (call) recogniseOldCall(*call);
                 if (call && isChecked(*call)) call->setCannotMerge();
+                if (call) noteField(*call);
             }
         }
         names->origins = markOrigins(module, names->sites);

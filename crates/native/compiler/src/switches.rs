@@ -5,10 +5,12 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 6] = [
+const SWITCHES: [(&str, (&str, &str)); 7] = [
     // `pass/endings.h` says why these two are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
+    // A copy that runs from a struct's array into its next field is a fault. FIELDS_WHY
+    ("-fcordon-fields", ("CORDON_FIELDS", "")),
     // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then keeps over 0.8
     // of its plain speed, and not about half. This is off because the first attack finds no undo log: it often runs on
     // harmlessly and is answered, and nothing proves that it ends no process. Turn it on where losing half of a tier's

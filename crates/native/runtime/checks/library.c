@@ -73,6 +73,17 @@ void cordon_check_strcpy(const struct cordon_site *site, const char *to, const c
     if (UNLIKELY(distance < copied) && fits(to, copied)) check_overlap(site, to, copied, from, copied);
 }
 
+/* These follow the checks of a copy into a struct's array, which has `room` bytes. The fault names no object, since the struct's
+ * other fields have nothing to do with it, and a larger struct would not make it harmless. */
+void cordon_check_field_copy(const struct cordon_site *site, size_t bytes, size_t room) {
+    const struct cordon_fault fault = {
+        .kind = CORDON_BOUNDS, .site = named_site(site)->key, .extent = bytes - room, .write = true, .sides = CORDON_AFTER};
+    cordon_misused = NULL;
+    if (bytes > room) cordon_raise(fault, false);
+}
+
+void cordon_check_field_text(const struct cordon_site *site, const char *text, size_t room) { cordon_check_field_copy(site, strlen(text) + 1, room); }
+
 void cordon_check_strcat(const struct cordon_site *site, const char *to, const char *from, size_t limit,
                          const char *to_base, const char *from_base) {
     size_t added = checked_length(site, from, limit, from_base);
