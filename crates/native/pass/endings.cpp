@@ -3,6 +3,7 @@
 #include "llvm/IR/IntrinsicInst.h"
 
 #include "library.h"
+#include "undo_effects.h"
 
 using namespace llvm;
 
@@ -19,22 +20,37 @@ static void checkAbort(CallBase &call, Checker &checker) {
     checker.runtime.call(builder, aborts ? "cordon_check_abort" : "cordon_check_giving_up", {checker.siteOf(call, 0, CORDON_SITE_STATIC)});
 }
 
-// Only the running program knows whether another file's function is checked.
+// The C library's listed functions write no more than they are known to.
+static bool mayOverrun(const CallBase &call) {
+    return getenv("CORDON_LIBRARY_WRITES") && call.mayWriteToMemory() && !undo::effectsOf(call.getCalledOperand()->getName());
+}
+
+// Only the running program knows whether another file's function is checked. It is asked only on a detector, or at a signed call.
 static void noteLibraryCall(CallBase &call, Checker &checker) {
     const Function *callee = call.getCalledFunction();
     if ((callee && !callee->isDeclarationForLinker()) || isChecked(call)) return;
     if (call.isMustTailCall() || call.hasFnAttr(Attribute::ReturnsTwice)) return;
+    SmallVector<Value *> buffers;
     IRBuilder<> builder(&call);
-    checker.runtime.call(builder, "cordon_check_calling", {checker.siteOf(call, 0, CORDON_SITE_STATIC), call.getCalledOperand()});
-    builder.SetInsertPoint(afterCall(call));
-    checker.runtime.call(builder, "cordon_check_called", {});
+    for (Value *argument : call.args()) {
+        if (mayOverrun(call) && argument->getType() == builder.getPtrTy() && !isa<Constant, AllocaInst>(argument)) buffers.push_back(argument);
+    }
+    const bool namesCrash = getenv("CORDON_LIBRARY_CRASHES");
+    if (buffers.empty() && !namesCrash) return;
+    Constant *site = checker.siteOf(call, 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
+    Value *isWatched = checker.isWatched(builder);
+    builder.SetInsertPoint(rarely(isWatched, &call));
+    checker.runtime.callSparingly(builder, "cordon_check_calling", {site, call.getCalledOperand(), builder.getInt32(namesCrash)});
+    for (Value *buffer : buffers) checker.runtime.callSparingly(builder, "cordon_check_buffer", {buffer});
+    builder.SetInsertPoint(rarely(isWatched, afterCall(call)));
+    checker.runtime.callSparingly(builder, "cordon_check_called", {site});
 }
 
 void checkEnding(CallBase &call, Checker &checker) {
     if (isa<IntrinsicInst>(call) || call.isInlineAsm() || call.getCalledOperand()->getName().starts_with("cordon_")) return;
     if (neverReturns(call)) {
         if (checksAborts()) checkAbort(call, checker);
-    } else if (getenv("CORDON_LIBRARY_CRASHES")) {
+    } else {
         noteLibraryCall(call, checker);
     }
 }

@@ -5,10 +5,11 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 7] = [
-    // `pass/endings.h` says why these two are off.
+const SWITCHES: [(&str, (&str, &str)); 8] = [
+    // `pass/endings.h` says why these three are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
+    ("-fcordon-library-writes", ("CORDON_LIBRARY_WRITES", "")),
     // A copy that runs from a struct's array into its next field is a fault. FIELDS_WHY
     ("-fcordon-fields", ("CORDON_FIELDS", "")),
     // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then keeps over 0.8

@@ -105,6 +105,8 @@ void cordon_forget_spill(const char *start);
 /* How much of an object and its room, which began as zeros, has been stored to. The second lets later requests read that. */
 size_t cordon_used_bytes(const char *start, size_t bytes, size_t lent_bytes);
 void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes);
+/* Lets the program read this far past a heap block, until it frees that. */
+void cordon_keep_block_spill(const struct object *block, size_t extent);
 
 /* ---- loans.c */
 
@@ -492,12 +494,13 @@ uint64_t cordon_site_of_crash(const greg_t *registers);
 /* Takes a fault that is about to cause `signal`. If the program may recover, it waits for `cordon_check_crash`. */
 void cordon_foresee_crash(struct cordon_fault fault, int signal);
 
-/* ---- endings.c */
+/* ---- endings.c and unchecked_calls.c */
 
 /* The key of the running call of an unchecked library, if the code at `code` can belong to that. Otherwise it is 0. */
 uint64_t cordon_site_of_library_call(const char *code);
-/* The thread jumps out of its calls. */
+/* The thread jumps out of its calls. The first calls the second. */
 void cordon_forget_calls(void);
+void cordon_forget_library_call(void);
 
 /* ---- depth.c */
 

@@ -1,10 +1,9 @@
-/* Failed assertions, and crashes in unchecked libraries. Only code that was compiled with the options in `pass/endings.h`
- * makes these calls. */
+/* Failed assertions. Only code that was compiled with `-fcordon-aborts` makes these calls. */
 #include <errno.h>
 
 #include "checks.h"
 
-/* ---- An abort is a fault of the input only if nothing else has gone wrong. A database aborts after a failed write, to save
+/* An abort is a fault of the input only if nothing else has gone wrong. A database aborts after a failed write, to save
  * its data, and that must be neither signed nor undone. */
 
 static bool checks_aborts;
@@ -38,15 +37,7 @@ void cordon_check_abort(const struct cordon_site *site) {
     if (!follows_failure) cordon_raise((struct cordon_fault){.kind = CORDON_ABORT, .site = key}, false);
 }
 
-/* ---- A crash in a library is named after the call that the thread is in. */
-
-static __thread const struct cordon_site *library_call;
-
-void cordon_check_calling(const struct cordon_site *site, const char *callee) { library_call = cordon_is_compiled(callee) ? NULL : site; }
-void cordon_check_called(void) { library_call = NULL; }
-
-uint64_t cordon_site_of_library_call(const char *code) {
-    return library_call && !cordon_is_compiled(code) && !is_runtimes(code) ? named_site(library_call)->key : 0;
+void cordon_forget_calls(void) {
+    giving_up = NULL;
+    cordon_forget_library_call();
 }
-
-void cordon_forget_calls(void) { giving_up = library_call = NULL; }

@@ -44,6 +44,11 @@ void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes) {
     if (used > bytes) note_spill(start, start + used);
 }
 
+void cordon_keep_block_spill(const struct object *block, size_t extent) {
+    set_state(slot_at(block->start), BLOCK_MARKED); /* So that its release forgets the spill. */
+    note_spill(block->start, block->start + block->bytes + extent);
+}
+
 bool cordon_has_spilled(const char *start, const char *end) {
     const struct spill *spill = find_spill(start);
     return (spill && end <= spill->end) || cordon_loan_has_spilled(start, end);

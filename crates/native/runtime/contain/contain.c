@@ -219,6 +219,8 @@ static void try_failing_reply(const struct cordon_fault *fault) {
 static void contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
+    if (cordon_write_state == CORDON_WRITTEN_IN_PADDING) return let_pass(fault);
+    if (cordon_write_state == CORDON_WRITTEN_BEYOND) cordon_end_worker(fault);
     cordon_try_redoing(fault, intact);
     if (intact && cordon_redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
     cordon_redo_forget_read();
