@@ -5,13 +5,19 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 8] = [
+const SWITCHES: [(&str, (&str, &str)); 9] = [
     // `pass/endings.h` says why these three are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
     ("-fcordon-library-writes", ("CORDON_LIBRARY_WRITES", "")),
-    // A copy that runs from a struct's array into its next field is a fault. FIELDS_WHY
+    // A copy that runs from a struct's array into its next field is a fault. This is off because some programs do that on
+    // purpose, and a request that `benign/` lacks would then be blocked. Turn it on once `cordon service record` has run the
+    // server's tests with it. See `journal/decisions/new-kinds-of-fault.md`.
     ("-fcordon-fields", ("CORDON_FIELDS", "")),
+    // A reply that holds bytes which a block's owner never wrote gets a signature that clears such blocks. This is off because a
+    // detector fills new blocks, which could crash a program that counts on fresh memory being zero, and because 0.3.0 does not
+    // know the class. Turn it on if the server's tests pass under AddressSanitizer, and every host has 0.4.0. See the same entry.
+    ("-fcordon-unwritten", ("CORDON_UNWRITTEN", "")),
     // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then keeps over 0.8
     // of its plain speed, and not about half. This is off because the first attack finds no undo log: it often runs on
     // harmlessly and is answered, and nothing proves that it ends no process. Turn it on where losing half of a tier's

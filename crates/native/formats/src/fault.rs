@@ -45,7 +45,8 @@ pub struct Fault {
 impl Fault {
     /// Whether this is a read that can go ahead.
     pub fn is_read(&self) -> bool {
-        !self.write && matches!(self.name.class, Class::Bounds | Class::Freed | Class::Stale)
+        use Class::{Bounds, Freed, Stale, Unwritten};
+        !self.write && matches!(self.name.class, Bounds | Freed | Stale | Unwritten)
     }
 
     pub fn is_short_read(&self) -> bool {

@@ -79,6 +79,9 @@ pub enum Class {
     StackOverflow = 8,
     /// A failed assertion, or a call of `abort`, that follows no failed call.
     Abort = 9,
+    /// A reply with bytes of a heap block that its owner never wrote. Both keys are the block's origin. Its signature makes
+    /// servers clear such blocks, and blocks no request.
+    Unwritten = 10,
 }
 
 /// The name of a bug.

@@ -17,7 +17,8 @@ int main(void) {
     const uint64_t limits[] = {CORDON_SITE_KEY_BITS, CORDON_SHORT_READ_BYTES,
                                CORDON_TRANSCRIPT_BYTES_MAX, CORDON_TRANSCRIPT_EVENTS_MAX};
     const uint8_t classes[] = {CORDON_BOUNDS, CORDON_FREED, CORDON_BAD_FREE, CORDON_OVERLAP,
-                               CORDON_STALE,  CORDON_WILD,  CORDON_DIVISION, CORDON_STACK_OVERFLOW, CORDON_ABORT};
+                               CORDON_STALE,  CORDON_WILD,  CORDON_DIVISION, CORDON_STACK_OVERFLOW, CORDON_ABORT,
+                               CORDON_UNWRITTEN};
     const uint64_t pause = 5;
     put(limits, sizeof limits);
     for (size_t i = 0; i < sizeof classes; i++) {

@@ -82,6 +82,7 @@ static void arm_origins(const struct cordon_unit *unit, unsigned mode) {
     for (uint32_t at = 0; at < unit->origin_count; at++) {
         uint32_t origin = unit->first_origin + (at << CORDON_ORIGIN_SHIFT);
         unsigned roles = roles_of(origin_key(origin)) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+        if (roles_of(origin_key(origin)) & NAMED_FOR_UNWRITTEN) roles |= CLEARED_ORIGIN;
         if (mode & HOLDS_EVERYTHING) roles |= *origin_roles(origin) & HELD_FOR_SITE;
         if (roles & ~*origin_roles(origin) & NAMED_FOR_BOUNDS) older_blocks_need_marks = true;
         if (roles != *origin_roles(origin)) *origin_roles(origin) = roles;

@@ -210,7 +210,10 @@ enum role {
     SITE_OF_STALE = 256,
     NAMED_FOR_STALE = 512,
     NAMED_TOGETHER = 1024, /* Only for a `pair_key`: one overrun has both that site and that object. */
+    NAMED_FOR_UNWRITTEN = 2048,
 };
+/* An origin's own byte of roles has this in place of the last. */
+enum { CLEARED_ORIGIN = 128 };
 static inline uint64_t pair_key(uint64_t site, uint64_t object) { return site * 0x9e3779b97f4a7c15 ^ object; }
 
 struct name_table {
@@ -368,6 +371,13 @@ void cordon_release(struct slot slot);
 void cordon_clear_marks(struct slot slot, size_t from);
 void cordon_mark_surroundings(struct slot slot);
 bool cordon_find_block(const char *address, struct object *found);
+
+/* ---- unwritten.c */
+
+/* It is 0 unless the program looks for unwritten bytes in its replies. */
+extern uint32_t cordon_filler_key;
+/* Fills or clears the bytes that a watched block has just gained, if it needs that. */
+void cordon_prepare_bytes(char *start, size_t bytes, uint32_t origin);
 
 /* ---- shrunk.c */
 

@@ -42,6 +42,7 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count) {
         make_room(3);
         add_roles(name->site, NAMED_SITE | roles << SITE_ROLES_SHIFT);
         if (name->kind == CORDON_WILD) add_roles(name->site, SITE_OF_WILD);
+        if (name->kind == CORDON_UNWRITTEN) add_roles(name->object, NAMED_FOR_UNWRITTEN);
         if (name->kind == CORDON_STALE) add_roles(name->site, SITE_OF_STALE);
         if (name->kind == CORDON_BOUNDS && name->object) add_roles(pair_key(name->site, name->object), NAMED_TOGETHER);
         add_roles(name->object, NAMED_OBJECT | roles | (name->kind == CORDON_STALE ? NAMED_FOR_STALE : 0));

@@ -63,6 +63,10 @@ static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
     return size_class + (watched ? WATCHED_REGIONS : PLAIN_REGIONS);
 }
 
+static inline void prepare_bytes(char *start, size_t bytes, uint32_t origin) {
+    if (UNLIKELY(cordon_filler_key || *origin_roles(origin) & CLEARED_ORIGIN)) cordon_prepare_bytes(start, bytes, origin);
+}
+
 static void take_back(void *block) { cordon_release(slot_at(block)); }
 
 static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, bool watched) {
@@ -98,6 +102,7 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
         if (UNLIKELY(is_first_use)) cordon_mark_surroundings(slot);
         if (UNLIKELY(cordon_harness)) prepare_for_harness(slot, space);
     }
+    if (watched) prepare_bytes(block, bytes, origin);
     if (added) memset(block + bytes - added, 0, added), cordon_lend(slot, added);
     if (cordon_undo_open()) cordon_undo_allocated(block, bytes, take_back);
     return block;
@@ -120,6 +125,7 @@ static inline void *take_cached_watched(size_t bytes, uint32_t origin) {
     }
     cordon_shadow_fit(slots + index * slot_bytes, bytes, slot_bytes);
     clear_margin(slots + index * slot_bytes + bytes);
+    prepare_bytes(slots + index * slot_bytes, bytes, origin);
     return slots + index * slot_bytes;
 }
 
@@ -199,6 +205,8 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (cordon_undo_open()) log_tag(slot, watched);
     cordon_undo_save(slot_start(slot) + bytes, CORDON_SHORT_READ_BYTES);
     if (!cordon_harness) move_margin(slot, bytes);
+    const size_t old_reach = block_bytes(slot) + CORDON_SHORT_READ_BYTES;
+    if (bytes > old_reach) prepare_bytes(slot_start(slot) + old_reach, bytes - old_reach, origin);
     set_tag(slot, bytes, origin, slot_state(slot));
     if (watched) {
         cordon_shadow_clear(slot_start(slot) + kept, bytes - kept);

@@ -260,7 +260,8 @@ bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
     if (fault->kind == CORDON_WILD) suspect_refusal(fault);
     const enum cordon_decision decision = cordon_judge(fault);
     cordon_may_recover = false;
-    if (decision == CORDON_PROCEED) return false;
+    /* A signature for unwritten bytes has the allocator clear them, and stops no request. */
+    if (decision == CORDON_PROCEED || fault->kind == CORDON_UNWRITTEN) return false;
     cordon_levels_note(CORDON_FAULT_STOPPED);
     cordon_note_stop(fault, decision);
     fault->kind == CORDON_ABORT ? contain_abort(fault) : contain(fault, intact);

@@ -320,6 +320,7 @@ static bool only_probes_suspect(int descriptor, const struct iovec *parts, size_
     bool keeps = cordon_redo_can_keep(descriptor, reply, count);                                                \
     if (!keeps && !cordon_before_write(descriptor)) return -1;                                                  \
     sent = (call);                                                                                              \
+    if (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)) cordon_check_reply(reply, count, sent); \
     if (keeps && !cordon_redo_keep(reply, count, sent)) cordon_undo_commit();                                   \
     return after_write(descriptor, sent, CALLER);
 

@@ -107,6 +107,7 @@ static ssize_t reply(__typeof__(SSL_write) *plain, __typeof__(SSL_write_ex) *cou
         if (plain) sent = plain(session, text.iov_base, (int)text.iov_len);
         if (counting && counting(session, text.iov_base, text.iov_len, &count)) sent = (ssize_t)count;
         if (keeps) cordon_undo_unpause();
+        if (!has_role(descriptor, ROLE_BACK_END)) cordon_check_reply(&text, 1, sent);
         if (keeps && !cordon_redo_keep(&text, 1, sent)) cordon_undo_commit();
     }
     if (!cordon_reply_rewound(descriptor, sent > 0, caller)) return sent;

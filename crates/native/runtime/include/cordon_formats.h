@@ -19,6 +19,7 @@ enum cordon_class {
     CORDON_DIVISION = 7,
     CORDON_STACK_OVERFLOW = 8,
     CORDON_ABORT = 9,
+    CORDON_UNWRITTEN = 10,
 };
 
 enum cordon_side { CORDON_AFTER = 1, CORDON_BEFORE = 2 };

@@ -65,6 +65,9 @@ bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resor
 /* Makes harmless the dangling pointers in the freed block of the fault that is being raised, or returns false. */
 bool cordon_cut_dangling(void);
 
+/* Looks for bytes that nobody has written in a reply, of which `sent` bytes have just gone to a client. */
+void cordon_check_reply(const struct iovec *parts, size_t count, ssize_t sent);
+
 /* The lowest address of the thread's own stack, or the highest of all addresses if that is unknown. It neither
  * allocates nor waits, so any caller may use it. */
 const char *cordon_stack_bottom(void);

@@ -60,7 +60,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     /* The owner of a harness is shown its tolerated faults too. */
     if (tolerated && (is_undoable() || !serves_requests)) return;
     const bool possible = fault->far || fault->kind == CORDON_BOUNDS || fault->kind == CORDON_FREED ||
-                          fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP;
+                          fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP || fault->kind == CORDON_UNWRITTEN;
     /* A harmless access may come before the real bug, and must not hide it. But a write that keeps getting farther
      * would soon be in the next object, where no check would stop it. */
     const enum novelty novelty = remember(fault);

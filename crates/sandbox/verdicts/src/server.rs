@@ -123,7 +123,14 @@ impl Server {
 
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), REQUEST_BYTES_MAX)?;
-        self.replay_raw(request, Sandbox::screen_raw)
+        let mut outcome = self.replay_raw(request, Sandbox::screen_raw)?;
+        // Servers clear unwritten bytes, and refuse no request for them.
+        let blocks =
+            |bug: &BugId| BugName::from_id(*bug).is_none_or(|it| it.class != Class::Unwritten);
+        outcome.bugs.retain(blocks);
+        outcome.reportable.retain(blocks);
+        outcome.faults.retain(|it| blocks(&it.bug));
+        Ok(outcome)
     }
 
     fn replay_raw(
@@ -284,6 +291,7 @@ impl Server {
             (Class::Wild, _) => "SEGV",
             (Class::Division, _) => "FPE",
             (Class::Abort, _) => "ABRT",
+            (Class::Unwritten, _) => "use-of-uninitialized-value",
             (Class::StackOverflow, _) => "stack-overflow",
         };
         let block = || object.map(|origin| format!("a block from {origin}"));

@@ -137,7 +137,7 @@ impl RetiredSites {
             Class::Stale => any("stale", &functions, 0),
             Class::Wild => any("wild", &functions, 0),
             Class::Division => any("division", &functions, 0),
-            Class::Abort => false,
+            Class::Abort | Class::Unwritten => false,
         }
     }
 }

@@ -182,8 +182,7 @@ fn inspect(source: &Path, program: &[u8]) -> Result<(PathBuf, Sites), Error> {
 
 fn check_allocators(folder: &Path, config: &Config, sites: &Sites) -> Result<(), Error> {
     match config.allocators.iter().find(|it| {
-        !sites.has_allocator(&it.function)
-            || sites.has_other_settings(&it.function, &it.settings)
+        !sites.has_allocator(&it.function) || sites.has_other_settings(&it.function, &it.settings)
     }) {
         Some(allocator) => Err(Error::service(
             &folder.join("service.toml"),

@@ -342,6 +342,7 @@ pub(crate) fn describe(bundle: &Bundle, fault: &Fault) -> String {
         Class::Wild => format!("a {access} through a wild pointer"),
         Class::Division => "an impossible division".into(),
         Class::Abort => "a failed assertion".into(),
+        Class::Unwritten => "a reply with unwritten bytes of a block".into(),
         Class::StackOverflow => "a stack overflow".into(),
     };
     let site = bundle.sites().get(fault.name.site);
