@@ -60,6 +60,7 @@ void cordon_undo_committing(void) {
     if (!cordon_log.pauses) cordon_batch_settle();
     if (!cordon_log.pauses) cordon_forget_shown(false);
     cordon_withdraw_any_claims();
+    if (cordon_is_termination_due && !cordon_log.pauses) cordon_terminate_worker();
 }
 
 /* Opens the log for a checkpoint at its present position. */

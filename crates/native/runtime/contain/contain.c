@@ -71,6 +71,7 @@ static void drop_owner(void) {
     if (has_owner() && owner()->verdict != UNJUDGED) cordon_serving.is_redone = true;
     cordon_serving.runs_on = true;
     cordon_drop_owner();
+    cordon_stop_dedicated_worker();
 }
 
 /* With no client to go by, all the uses of one freed block are one attack. */

@@ -168,6 +168,7 @@ WRAPPER int sigaction(int number, const struct sigaction *action, struct sigacti
     int result = NEXT(sigaction)(number, action ? &installed : NULL, previous);
     if (!result && previous) previous->sa_handler = reveal(previous->sa_handler, enclosed);
     if (is_crash(number) && action) watch_crash(number);
+    if (number == SIGTERM && action && !result) cordon_note_termination_handler(is_function(installed.sa_handler));
     return result;
 }
 
@@ -177,6 +178,7 @@ WRAPPER int sigaction(int number, const struct sigaction *action, struct sigacti
         handler enclosed = handlers[number];                                               \
         sighandler_t previous = NEXT(name)(number, enclose(number, given));                \
         if (is_crash(number)) watch_crash(number);                                         \
+        if (number == SIGTERM) cordon_note_termination_handler(is_function(given));        \
         return reveal(previous, enclosed);                                                 \
     }
 WRAP_SIGNAL(WRAPPER, signal)

@@ -200,6 +200,15 @@ bool cordon_is_serving_dropped(void);
 /* Whether this thread's last datagram came from this address. */
 bool cordon_is_sender(const void *address, socklen_t bytes);
 
+/* ---- dedicated.c */
+
+/* Comes when a request is about to run on. If it sets the flag, the next commit must make the second call. */
+void cordon_stop_dedicated_worker(void);
+extern bool cordon_is_termination_due;
+void cordon_terminate_worker(void);
+/* The program has just chosen what SIGTERM does. */
+void cordon_note_termination_handler(bool is_function);
+
 /* ---- mappings.c */
 
 bool cordon_has_shared_memory(void);

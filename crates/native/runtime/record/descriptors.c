@@ -96,6 +96,18 @@ bool cordon_has_other_copy(const struct descriptor *entry) {
     return false;
 }
 
+static bool faces_clients(const struct descriptor *entry) {
+    return entry->role == ROLE_CLIENT || entry->role == ROLE_LISTENER || entry->has_position ||
+           (entry->role == ROLE_DATAGRAM && entry->listener != CORDON_UNBOUND);
+}
+
+bool cordon_is_only_client(const struct descriptor *client) {
+    for (size_t page = 0; page < PAGES; page++)
+        for (const struct descriptor *other = pages[page]; other && other < pages[page] + PAGE_ENTRIES; other++)
+            if (faces_clients(other) && other->connection != client->connection) return false;
+    return true;
+}
+
 /* A network socket that the process did not make was inherited, or handed over by another process. */
 static enum role ask_kernel(int number, bool *is_pipe) {
     struct stat status;

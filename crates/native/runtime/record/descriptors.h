@@ -132,6 +132,8 @@ void cordon_note_copy(int number);
 struct changer *cordon_changer_in(struct descriptor *entry, int watcher);
 /* Whether the process has this connection under another number too. */
 bool cordon_has_other_copy(const struct descriptor *entry);
+/* Whether the process has no other client, and no socket on which one could arrive. */
+bool cordon_is_only_client(const struct descriptor *client);
 /* Zero unless it is a socket. */
 int cordon_socket_option(int number, int option);
 /* Whether a read from this connection may return any part of what was sent. */

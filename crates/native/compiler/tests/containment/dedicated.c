@@ -1,0 +1,53 @@
+/* Scenes in which a worker that was forked for a client cannot undo a request. Like a database's, its handler for SIGTERM
+ * only sets a flag, which it looks at before it saves. */
+#include <sys/wait.h>
+
+#include "scene.h"
+
+// NOLINTBEGIN: a call that fails shows in the scene's result.
+enum { SAVED = 10, GAVE_UP, SAVED_AND_DROPPED };
+static volatile sig_atomic_t is_ending;
+static char input[8];
+
+static void on_termination(int number) { is_ending = number, commit(); }
+
+/* Its wait makes the caller look like an event loop, so the request runs after its handler has returned. */
+APART void read_request(int own) {
+    TURN();
+    read(own, input, sizeof input);
+}
+
+static void overrun_block(void) {
+    char *block = malloc(8);
+    for (volatile int bytes = 9; bytes < 20000; bytes *= 2) fill(block, bytes);
+}
+
+/* Returns what became of the request. The worker keeps one more descriptor, and has its own handler or its master's. */
+APART int outcome(void (*fault)(void), int kept, bool has_own_handler) {
+    int own = client("attack"), status;
+    signal(SIGTERM, on_termination);
+    if (fork()) return wait(&status), WEXITSTATUS(status);
+    for (int other = STDERR_FILENO + 1; other < 64; other++)
+        if (other != own && other != report && other != kept) close(other);
+    if (has_own_handler) sigaction(SIGTERM, &(struct sigaction){.sa_handler = on_termination}, NULL);
+    read_request(own), commit(), fault(), commit();
+    _exit(is_ending ? GAVE_UP : is_dropped(own) ? SAVED_AND_DROPPED : SAVED);
+}
+
+SCENE(a_dedicated_worker_gives_up_the_request) {
+    EXPECT(outcome(overrun, -1, true) == GAVE_UP);
+    EXPECT(outcome(overrun_block, -1, true) == GAVE_UP);
+}
+
+SCENE(a_harmless_request_is_saved) { EXPECT(outcome(commit, -1, true) == SAVED); }
+
+SCENE(the_masters_handler_is_not_run) { EXPECT(outcome(overrun, -1, false) == SAVED_AND_DROPPED); }
+
+SCENE(a_worker_with_another_client_or_a_way_to_get_one_goes_on) {
+    struct sockaddr_storage address;
+    socklen_t bytes;
+    EXPECT(outcome(overrun, client(""), true) != GAVE_UP);
+    EXPECT(outcome(overrun, bound(AF_INET, SOCK_STREAM, &address, &bytes), true) != GAVE_UP);
+    EXPECT(outcome(overrun, bound(AF_INET, SOCK_DGRAM, &address, &bytes), true) != GAVE_UP);
+}
+// NOLINTEND
