@@ -9,6 +9,7 @@
 
 #pragma weak cordon_replay_crash
 
+__thread bool cordon_is_null_access;
 /* The crash that the program's own handler is dealing with. */
 static __thread struct cordon_fault pending;
 /* Whether a check has named it, and whether a replay has been told of it. */
@@ -31,6 +32,7 @@ void cordon_foresee_crash(struct cordon_fault fault, int signal) {
         return;
     }
     cordon_may_recover = may_recover;
+    cordon_is_null_access = signal == SIGSEGV;
     cordon_raise(fault, false);
 }
 

@@ -148,7 +148,7 @@ void cordon_undo_leave(struct frame *frame) {
     if (cordon_log.valid)
         save_frame(frame + 1, frame->caller);
     else
-        cordon_watch_return(has_owner() ? frame->caller : NULL);
+        cordon_watch_return(has_owner() || owner()->teardown != NO_TEARDOWN ? frame->caller : NULL);
 }
 
 void cordon_undo_leave_noted(struct frame *frame) {

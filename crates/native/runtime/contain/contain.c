@@ -12,7 +12,7 @@
  * 5. Fail the attack's own reply, a read that cannot be searched, or a back end's. That peer may be innocent, but it would
  *    be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
- *    Or let a read end in a global's padding, or a write in a heap block's.
+ *    Or let a read end in a global's padding, or a write in a heap block's. Or skip a store through null in a teardown.
  * 7. End the process.
  *
  * journal/decisions/containment.md has the reasons. */
@@ -240,6 +240,7 @@ static void contain(const struct cordon_fault *fault, bool intact) {
     if (is_absorbed(fault, true)) return let_pass(fault);
     /* One byte of that input may have been enough. */
     if (has_one_read) try_rewinding(fault);
+    if (cordon_start_skipping()) return let_pass(fault);
     /* The last signature may have been lifted since the fault was judged, and the checkpoint given up with it. */
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }
@@ -258,6 +259,7 @@ static void contain_abort(const struct cordon_fault *fault) {
 }
 
 bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
+    if (cordon_is_skipped(fault)) return true;
     if (fault->kind == CORDON_WILD) suspect_refusal(fault);
     const enum cordon_decision decision = cordon_judge(fault);
     cordon_may_recover = false;

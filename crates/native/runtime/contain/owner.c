@@ -29,6 +29,7 @@ void cordon_save_ownership(void) {
 void cordon_end_handler(void) {
     if (cordon_owner.is_handler_shared) cordon_save_ownership();
     cordon_owner.tie = UNTIED;
+    cordon_owner.teardown = NO_TEARDOWN;
     cordon_owner.awaits_reply = cordon_owner.is_handler_shared = false;
 }
 
@@ -70,10 +71,12 @@ void cordon_note_replies(void) { cordon_owner.has_replied = true; }
 void cordon_note_watcher(int watcher) { cordon_owner.watcher = watcher; }
 void cordon_share_handler(bool is_shared) { cordon_owner.is_handler_shared = is_shared; }
 void cordon_set_verdict(enum verdict verdict) { cordon_owner.verdict = verdict; }
+void cordon_set_teardown(enum teardown teardown) { cordon_owner.teardown = teardown; }
 
 /* A repeated run may pass the ends of other requests on its way to the one that had the fault. */
 void cordon_end_request(void) {
     cordon_log.has_refused = false;
+    cordon_owner.teardown = NO_TEARDOWN;
     if (cordon_log.enlargement.bytes || cordon_log.pauses) return;
     cordon_serving.runs_on = false;
     cordon_end_loans();
@@ -190,6 +193,14 @@ static bool answers_for_owner(const struct descriptor *source) {
            (asker->role == ROLE_CLIENT && source->role == ROLE_DATAGRAM && source->listener == CORDON_UNBOUND);
 }
 
+/* If the loop reads for itself, no return would show where other clients' work begins. */
+static void follow_teardown(const struct descriptor *source, bool received, const struct frame *caller) {
+    const bool has_ended = !received && source->finished && !cordon_log.valid && cordon_undo_wanted();
+    const bool begins = has_ended && !is_loop(caller) && cordon_owner.tie != IN_LOOP;
+    cordon_owner.teardown = begins ? TEARING_DOWN : NO_TEARDOWN;
+    if (begins && !has_owner()) cordon_watch_return(caller);
+}
+
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
     cordon_poll();
     cordon_check_new_work(received);
@@ -197,6 +208,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
     if (!source) return false;
     if (received) cordon_note_request(descriptor), source->owes_answer = false;
     if (source->is_pipe) cordon_note_wait(source);
+    follow_teardown(source, received, caller);
     if (answers_for_owner(source)) {
         cordon_owner.has_heard_back_end = true;
         return received && cordon_undo_wanted();

@@ -17,6 +17,9 @@ enum tie {
 /* What containment has found out about the owner. */
 enum verdict { UNJUDGED, CLEARED, SUSPECTED };
 
+/* A *teardown* is the rest of a handler that has read the end of a stream. */
+enum teardown { NO_TEARDOWN, TEARING_DOWN, SKIPPING_STORES };
+
 struct owner {
     enum tie tie;
     int descriptor;
@@ -44,6 +47,7 @@ struct owner {
     int watcher;  /* The epoll descriptor that it last waited on. */
     /* A reply has been sent since the last input or wait, so the work that follows may have been acknowledged. */
     bool has_replied;
+    enum teardown teardown;
 };
 
 extern __thread struct owner cordon_owner;
@@ -94,5 +98,6 @@ void cordon_resume_owner(enum tie tie, bool awaits_reply);
 void cordon_disown(void);
 void cordon_share_handler(bool is_shared);
 void cordon_set_verdict(enum verdict verdict);
+void cordon_set_teardown(enum teardown teardown);
 
 #endif

@@ -106,6 +106,7 @@ static void run_handler(handler own, int number, siginfo_t *information, void *c
 static void deliver(handler own, int number, siginfo_t *information, void *context) {
     const bool is_caused = is_crash(number) && information->si_code > 0;
     if (is_crash(number)) watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
+    if (is_caused && number == SIGSEGV && cordon_skip_store(context)) return cordon_check_recovery(NULL);
     if (is_checked(number)) {
         cordon_undo.crash_mask = &((ucontext_t *)context)->uc_sigmask;
         cordon_check_crash(number, is_caused ? context : NULL, !own);

@@ -238,6 +238,15 @@ void cordon_forget_shown(bool is_undone);
 /* From now on, a write to a dropped connection only fails, even if SIGPIPE would end the process. */
 void cordon_guard_broken_pipes(void);
 
+/* ---- teardown.c */
+
+/* Comes first for every fault, and returns true for a store that follows a skipped one, and need not be judged. */
+bool cordon_is_skipped(const struct cordon_fault *fault);
+/* Returns whether that fault is a store that can be skipped. */
+bool cordon_start_skipping(void);
+/* Takes the context of a SIGSEGV, and returns true if it has moved that past such a store. */
+bool cordon_skip_store(void *context);
+
 /* ---- logged_files.c */
 
 /* Commits, unless the stream is the server's own log. Null means standard output. */

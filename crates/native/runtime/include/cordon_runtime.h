@@ -48,6 +48,9 @@ void cordon_stack_forget(void);
 extern __thread const char *cordon_misused;
 /* The field of that object which is being read, if its site has CORDON_SITE_EMPTIES. */
 extern __thread const char *cordon_emptied;
+/* Whether the fault that is being raised is an access through a null pointer that the processor has yet to meet.
+ * contain/ clears it. */
+extern __thread bool cordon_is_null_access;
 /* Whether the fault that is being raised is a write that unchecked code has made already, and where that has ended. */
 extern __thread enum cordon_write_state { CORDON_NOT_WRITTEN, CORDON_WRITTEN_IN_PADDING, CORDON_WRITTEN_BEYOND } cordon_write_state;
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */

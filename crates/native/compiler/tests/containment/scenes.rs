@@ -65,6 +65,21 @@ fn only_the_attacker_is_dropped_or_named() {
     play_all(Language::C, "owners.c");
 }
 
+#[test]
+fn an_atomic_operation_is_undone_if_nobody_else_could_see_it() {
+    play_all(Language::C, "atomics.c");
+}
+
+#[test]
+fn a_worker_for_one_client_is_asked_to_give_up_an_attack() {
+    play_all(Language::C, "dedicated.c");
+}
+
+#[test]
+fn only_a_teardown_skips_a_store_through_null() {
+    play_all(Language::C, "teardown.c");
+}
+
 mod known_bugs {
     use std::path::PathBuf;
     use std::sync::LazyLock;
