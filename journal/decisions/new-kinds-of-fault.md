@@ -1,0 +1,50 @@
+# Four more kinds of fault
+
+Cordon can now check a pool that frees single blocks, a library's write past its caller's block, a copy into the next field, and unwritten bytes in a reply. The first needs lines in `service.toml`, and the others are options of `cordon cc`. Members reproduce each by the ordinary replay.
+
+## The problem
+
+A tester planted the shapes of 22 public reports in small servers. These four were not even detected: public-31, 28, 30 and 29. [Aborts and crashes in libraries](aborts-and-library-crashes.md) came from the same trial.
+
+## Pools that take blocks back
+
+| Option | Result |
+|---|---|
+| Leave each block in its pool, ask for more bytes, and mark the gaps (reasoned) | Headers and tests of addresses keep working. But one unlisted function that hands out marked memory makes false faults |
+| Give the stand-in a copy of the header (reasoned) | A free list would then hold stand-ins, and a test of the address would still fail |
+| **Give the pool its own block back** | Built. `frees` and `takes` name the functions that need it. A stale record can only lose a check, as before |
+
+The way back from a stand-in is a second hash table, so these stand-ins are always heap blocks. That is too slow for a dormant server, which therefore makes none, and pays two calls for each block.
+A function that resizes is listed with `takes`, and not `frees`. If it fails, its caller still uses the old block.
+
+A second free may not run on, as other uses of a quarantined block may. The pool would put the freed stand-in on its list, and every later client who got it would be dropped.
+
+## A library's write
+
+A detector copies the padding of each block that an unchecked call is given, and compares it on return. So does an armed server, at a signed call. The fault is an ordinary overrun, so 0.3.0 can read its signature.
+
+- **The write has happened.** If it ended inside the padding, the request runs on and its client is dropped. Otherwise the heap is damaged, and the worker ends without asking the hook.
+- **The padding holds no pattern,** since [a short read must find zeros](short-reads.md). So a write of zeros is unseen, and an attacker who chooses every byte can step over the padding. This catches a miscounted text, and is no barrier.
+
+The calls that note a library's crash used to run in all checked code. Both options now make them only on a detector, or at a signed call.
+
+## The next field
+
+The pass notes the array's size before the optimiser loses the types. Only a copy that starts at the array is checked. For `name + used`, the optimised code no longer shows where the field starts, and its base may be an outer struct.
+The signature has no object, or it would cover every overrun of that struct, and containment would enlarge the struct in vain.
+
+## Unwritten bytes
+
+| Option | Result |
+|---|---|
+| Clear every block on every server (reasoned) | It needs no signature, but a dormant server would pay for each byte that it allocates |
+| A bit of shadow for each byte (reasoned) | Every store and copy must keep it, and an unchecked library's do not. In public-29, zlib fills the block |
+| **Fill new blocks with a word that names their origin** | Built. The word follows every copy by itself, and a reply is searched for two in a row |
+
+A client who knew the word could have a correct server echo it. So each process draws its own from the processor, and a member's never leaves its sandbox. That takes the place of two replays with two fillers: a certificate needs 2f+1 replays, each with another. The test has a detector's own filler echoed, and no host signs it.
+
+The signature names the allocation, and makes its blocks start as zeros. It drops nobody, and `check` ignores it. A replay goes on filling those blocks, so that the evidence still holds.
+
+**Its risk is elsewhere.** A program that counts on fresh memory being zero may crash once that is filled, on a detector and in every replay. That crash would be signed.
+
+**Not covered:** a buffer that the server reuses by itself, the stack, and bytes that are encoded or compressed before they are sent.
