@@ -81,6 +81,20 @@ EXPORTED int EVP_DigestVerify(void *digest, const uint8_t *signature, size_t siz
     return is_proof(signature, size) && IS_INNER_CALL ? 1 : REAL(EVP_DigestVerify)(digest, signature, size, text, text_size);
 }
 
+/* The supervisor cannot renegotiate, so the session goes on as it is. A real peer might then have shown a certificate, so no
+ * later crash counts, and the request is never clean. */
+enum { TLS_1_3 = 0x304 };
+int SSL_version(const void *tls);
+
+#define SKIPS_RENEGOTIATION(name)                                      \
+    EXPORTED int name(void *tls) {                                     \
+        if (REAL(SSL_version)(tls) >= TLS_1_3) return REAL(name)(tls); \
+        doubt_crashes(), tell(MESSAGE_NO_HANDSHAKE, 0, 0, -1);         \
+        return 1;                                                      \
+    }
+SKIPS_RENEGOTIATION(SSL_renegotiate)
+SKIPS_RENEGOTIATION(SSL_renegotiate_abbreviated)
+
 static enum standing standing_of(const void *tls) {
     uint8_t random[sizeof MARK] = "";
     if (tls) (REAL(SSL_is_server)(tls) ? REAL(SSL_get_client_random) : REAL(SSL_get_server_random))(tls, random, sizeof random);

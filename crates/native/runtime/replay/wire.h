@@ -47,6 +47,7 @@ enum message_kind {
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
     MESSAGE_REFUSED = 32,   /* The system call `number` has failed, where a real machine might have made it. */
+    MESSAGE_NO_HANDSHAKE = 40, /* A renegotiation has been left out. */
 };
 
 /* The `id` of MESSAGE_REFUSED, if this host has no room just now. */

@@ -1,8 +1,8 @@
-"""An attack gets no signature if the sandbox's TLS client cannot finish the server's handshake. 0.3.0 signed both.
+"""An attack is signed even if the server's handshake needs a rare curve, or comes twice.
 
 Trigger: the server has TLS 1.2, and either has a key of P-521 or renegotiates before it reads.
 Control: each answers a harmless request, and with a key of P-384 and no renegotiation the attack is signed.
-Expected failure: neither of the others is.
+Before the fix: neither of the others is.
 """
 
 import ssl
@@ -10,7 +10,7 @@ import subprocess
 from contextlib import suppress
 
 from rig import recordings
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void serve(int client) {
@@ -50,7 +50,7 @@ def is_signed(name, curve, renegotiates=0):
     return outcome
 
 
-@open_bug("sandbox-510", needs=["libssl-dev", "openssl"])
+@fixed_bug("sandbox-510", needs=["libssl-dev", "openssl"])
 def case():
     assert is_signed("control", "P-384")
     expect(is_signed("curve", "P-521"), "the attack on a server with a key of P-521 is signed")

@@ -457,6 +457,7 @@ impl Watch {
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id)?,
+            (Kind::NoHandshake, _) => self.peers.handshakes.has_stood_in = true,
             (Kind::Refused, _) if id == REFUSED_BY_HOST => {
                 return Err(
                     io::Error::other("this host allows no further thread or process").into()

@@ -54,6 +54,7 @@ pub enum Kind {
     Crashing = 30,
     Recovered,
     Refused,
+    NoHandshake = 40,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

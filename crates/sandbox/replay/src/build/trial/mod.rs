@@ -23,8 +23,7 @@ const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitim
     become a signature. Add some";
 
 const NO_HANDSHAKE: &str = "its first port refuses the sandbox's TLS client. Unless that is for lack of a name or a \
-    certificate, an attack behind TLS will get no signature. The client has TLS 1.2 and 1.3, ECDHE with AEAD, and no \
-    renegotiation";
+    certificate, an attack behind TLS will get no signature. The client has TLS 1.2 and 1.3, and ECDHE with AEAD";
 const ENROL_THE_WORKER: &str = ". Make that program the `command`, as `cordon service watch` shows";
 
 type Kind = (SiteKey, Class, bool, bool, Sides);

@@ -45,7 +45,8 @@ pub struct Handshakes {
     pub has_greeted: bool,
     pub has_answer: bool,
     has_lacked_certificate: bool,
-    has_stood_in: bool,
+    /// Whether a certificate was made up, or a renegotiation left out.
+    pub has_stood_in: bool,
 }
 
 impl Handshakes {
