@@ -90,7 +90,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
-| sandbox-510 | [An attack gets no signature if the sandbox's TLS client cannot finish the handshake](tls-that-the-sandbox-lacks.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | stress-9 | [A padded exploit that needs 0.35 s misses the deadline](slow-padded-exploit-is-late.md) |
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
@@ -876,6 +875,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-502 | [An attack behind most kinds of TLS got no signature](tls-not-followed.md) |
 | sandbox-503 | [An attack that answered a number from `random` got no signature](random-numbers-unrecorded.md) |
 | sandbox-505 | [An attack behind a server's own cipher got no signature](own-cipher.md) |
+| sandbox-510 | [An attack got no signature if the sandbox's TLS client could not finish the handshake](tls-that-the-sandbox-lacks.md) |
+| sandbox-520 | [A password that a worker checked as it started went to every host](password-in-a-start-up.md) |
+| sandbox-521, sandbox-522 | [An attack behind a login, in a customer's script or in a second program got no signature](behind-a-login.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |

@@ -10,6 +10,8 @@ Ids: sandbox-505. Fixed.
 
 **Fix.** The owner adds [a hook](../../docs/servers.md#for-a-cipher-of-its-own). Each call is one more record, with 16 bytes of the ciphertext as a mark. Only when a transcript is written is the mark looked for, and the plain text put over it. So there is no state for each connection, and the last plain message may share a read with the first encrypted one.
 
-**Left.** A bug behind a login still gets none, since no hook may prove an identity. Datagrams are not covered.
+The hook first took the connection that its thread had read last. A tester's event loop read all its clients before it decrypted any, so the hook now names the descriptor.
+
+**Left.** No hook may prove an identity, so a bug behind a login needs [a throwaway account](../decisions/throwaway-accounts.md). Datagrams are not covered.
 
 **Test.** `testing/known-bugs/run sandbox-505`.

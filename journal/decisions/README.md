@@ -92,6 +92,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Thirty bugs on full cores](full-cores.md): why the flood waits for the parent, seven trials of priorities, and the collapse at ten times capacity.
 - [A starved host does less](starvation.md): how a host's own lag slows its timeouts and its intake, and what each part gained.
 - [Workers of another program](workers.md): the worker is replayed alone, with the other programs as back ends.
+- [Throwaway accounts, customers' files and several programs](throwaway-accounts.md): the build's own logins and back ends take the place of the live ones.
 - [Real TLS in a replay](real-tls.md): the supervisor encrypts the recorded plain text again, and no library is imitated.
 - [Starting thousands of sandboxes at once](cold-starts.md): namespaces that are made once, and no spare fork where none is needed.
 - [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.

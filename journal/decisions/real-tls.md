@@ -59,4 +59,4 @@ The supervisor tells the library what it thinks of a certificate in its hello's 
 
 ## What a tester found afterwards
 
-0.3.0 signed three kinds of server that a real handshake did not: a key of RSA-PSS, which now works, a key of P-521 with TLS 1.2, and renegotiation. Offering P-521 without being able to use it mended the second, but a peer that prefers that curve then chooses it, so it was taken out again. `build` now warns if its first port's handshake fails.
+0.3.0 signed three kinds of server that a real handshake did not: a key of RSA-PSS, which now works, a key of P-521 with TLS 1.2, and renegotiation. Offering P-521 without being able to use it mended the second, but a peer that prefers that curve then chooses it, so it was taken out again. Both are [mended now](../bugs/tls-that-the-sandbox-lacks.md), and `build` warns if its first port's handshake fails.

@@ -9,6 +9,7 @@ A master that starts another program for its clients cannot be replayed, since a
 
 - **The list is a file in the bundle,** which only the build's own replay library reads. So the manifest has not changed.
 - **`cordon service watch` traces a real start,** and describes each process just after `execve`, before it has opened anything.
+- **The next three points are superseded** by [back ends in the build](throwaway-accounts.md).
 - **A worker that dials in start-up becomes the snapshot at that dial.** Packing the answers instead would send them to every host unminimised. The search puts the recording's start-up before each of its candidates. A client that comes first ends the replay without a verdict.
 - **Those answers may hold the service's key, and start-up may check it.** Evidence is withheld if they have a key in PEM form or, since a tester leaked a bare one, 16 binary bytes that look random. Other secrets that start-up checks cannot be recognised, and the manual says so.
 - **`back_ends_first` is a setting, and not a guess.** Otherwise any start-up that failed after a dial would build.
@@ -26,7 +27,5 @@ Each was one run by hand, with a planted overrun of the stack, seven lab hosts a
 
 ## Left to do
 
-- A service has one enrolled program. Several need a snapshot each, and a note in the transcript that says whose it is.
-- A worker that began dormant has not recorded its start-up, so with `back_ends_first` its faults are not reproduced.
 - Dials are matched by their order, and not by their addresses.
 - Dovecot was not tried.

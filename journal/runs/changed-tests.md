@@ -1091,3 +1091,10 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | `second_enrolment_speaks_for_operators.py` failed, because its import now prints three conflicts. It asserts that the import changed none of them, gives the two commands that its expectations need, and leaves the third | **Changed after it failed, looser, and accepted.** The import alone used to restore both lost decisions, and the operator must now give two commands. That is the rule in `docs/recovery.md`, so the old case was outdated. Its first fault, an import that succeeds in silence, still fails it, since three conflicts and exit code 1 are required. The last three checks are unchanged. The fleet still treats what an enrolment carries over as a decision, which the case no longer questions. It picks the conflicts by their order, and does not read their words |
+
+## A worker's start-up in its build
+
+| Change | Verdict |
+|---|---|
+| `worker_replayed_alone.py` expected no signature for a worker whose start-up checks a key, since the key would have left. It now expects a signature for a worker that checks a password, and that the live password is not in the export | Awaiting a second reader. The setting that it tested is gone |
+| `cipher_of_its_own.py` passes its descriptor to `cordon_opened` | Awaiting a second reader. The hook has that argument now |

@@ -99,7 +99,6 @@ ROWS_OF = {
     "sandbox-41": "D2 S1",
     "sandbox-43": "B4 D2",
     "sandbox-44": "S1",
-    "sandbox-510": "S7",
     "sidecar-2": "S1 S5 S12",
     "stress-9": "B7",
     "tools-17": "",

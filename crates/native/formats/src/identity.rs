@@ -25,6 +25,19 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// The identity of a service with these programs, in any order. A change to any of them makes it another build.
+    pub fn of_programs(programs: &[Self]) -> Self {
+        if let [only] = programs {
+            return *only;
+        }
+        let joined =
+            |hashes: BTreeSet<[u8; 32]>| blake3::hash(Vec::from_iter(hashes).as_flattened()).into();
+        Self {
+            program: joined(programs.iter().map(|it| it.program).collect()),
+            libraries: programs.iter().map(|it| it.libraries).collect::<Option<_>>().map(joined),
+        }
+    }
+
     /// The build that a server with this identity runs. `builds` begins with the newest, and the least key is that
     /// of the first to be enrolled.
     pub fn find<Key: Copy + Ord>(self, builds: &[(Key, Self)]) -> Option<Key> {

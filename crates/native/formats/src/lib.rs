@@ -6,6 +6,7 @@
 //! `journal/decisions/native-contract.md` gives the reasons.
 
 mod arming;
+pub mod customers;
 mod fault;
 pub mod identity;
 pub mod link;

@@ -83,6 +83,31 @@ impl Event {
     pub const UNVERIFIED_NOTE: u8 = b'u';
     /// The kind of the note which has results of `random` and its kin.
     pub const NUMBERS_NOTE: u8 = b'd';
+    /// The kind of the note which names the program that was recorded. It counts only as the first event.
+    pub const PROGRAM_NOTE: u8 = b'x';
+    /// The kind of the note which has a client begin with the build's own login of this number.
+    pub const LOGIN_NOTE: u8 = b'l';
+    /// From this number on, a back end stands for a customer's file. It says the path, a newline and the contents.
+    pub const FIRST_FILE: u32 = 0xfffe_0000;
+    /// From this number on, back ends are the build's own, in the order in which a worker dials them.
+    pub const FIRST_OF_START_UP: u32 = 0xffff_0000;
+
+    /// Makes a note. Its contents must be under 64 KiB.
+    pub fn new_note(kind: u8, contents: &[u8]) -> Self {
+        let length = (contents.len() as u16).to_le_bytes();
+        Self::Random { bytes: [NOTE_MARK, &[kind], &length, contents].concat().into() }
+    }
+
+    /// The number of the connection that this event is of.
+    pub fn connection_mut(&mut self) -> Option<&mut u32> {
+        match self {
+            Self::Open { connection, .. }
+            | Self::Dial { connection, .. }
+            | Self::Data { connection, .. }
+            | Self::Close { connection } => Some(connection),
+            Self::Datagram { .. } | Self::Pause { .. } | Self::Random { .. } => None,
+        }
+    }
 
     /// A *note* follows a connection's opening, and tells a replay something that the bytes do not,
     /// such as the protocol that TLS agreed on. `cordon_notes.h` lists the kinds.

@@ -29,11 +29,13 @@ static void note_log(int descriptor) {
         int made = NEXT(open)(path, flags, takes_mode(flags) ? va_arg(rest, mode_t) : 0); \
         va_end(rest);                                                                  \
         if (made >= 0 && names_log(path, flags & O_APPEND)) note_log(made);            \
+        if (made >= 0) cordon_note_file(made, path);                                   \
         return made;                                                                   \
     }                                                                                  \
     WRAPPER FILE *fopen(const char *path, const char *mode) {                          \
         FILE *stream = NEXT(fopen)(path, mode);                                        \
         if (stream && names_log(path, *mode == 'a')) note_log(stream->_fileno);        \
+        if (stream) cordon_note_file(stream->_fileno, path);                           \
         return stream;                                                                 \
     }
 WRAP_OPENING(open, fopen)

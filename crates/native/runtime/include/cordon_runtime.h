@@ -199,7 +199,7 @@ void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), 
 
 /* The hook for a server's own cipher. It says that `sealed`, from the connection that this thread read last, is as many
  * bytes of `plain`. Calls must follow the order of the input. In a replay the server is sent `plain` instead. */
-void cordon_opened(const void *sealed, const void *plain, size_t length);
+void cordon_opened(int descriptor, const void *sealed, const void *plain, size_t length);
 bool cordon_is_replay(void);
 
 /* ---- log/ */

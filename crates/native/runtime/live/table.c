@@ -14,6 +14,7 @@
 #include "../base/kept.h"
 #include "../base/next.h"
 #include "cordon_undo.h"
+#include "../record/descriptors.h"
 #include "live.h"
 
 #pragma weak cordon_replay_arm
@@ -163,6 +164,7 @@ void cordon_live_start(void) {
     move(page, cordon_generation_page, sizeof cordon_generation_page);
     cordon_table = table;
     cordon_mailbox = mailbox;
+    if (mailbox && mailbox->starter != (uint32_t)getpid()) cordon_note_worker();
     cordon_note_confinement();
     pthread_atfork(before_fork, NULL, after_fork);
     announce();

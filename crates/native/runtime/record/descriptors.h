@@ -149,6 +149,11 @@ uint32_t cordon_new_connection_number(void);
 /* Whether the descriptor is still the connection that was cut. */
 bool cordon_is_dropped(int number);
 
+/* Follows the opening of a file, which is recorded if it is a customer's. */
+void cordon_note_file(int descriptor, const char *path);
+/* Has transcripts name this program, since a master has started it. */
+void cordon_note_worker(void);
+
 /* ---- back_ends.c */
 
 /* The thread's next work comes from this descriptor, or from none if it is -1. */

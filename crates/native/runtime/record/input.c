@@ -159,11 +159,25 @@ static inline ssize_t receive_from(__typeof__(recvfrom) *call, int descriptor, v
     return note_with_sender(descriptor, &message, flags, result);
 }
 
+/* A front end that has ended TLS may hand its client on as a local socket, which would otherwise pass for a pipe. */
+static void note_handed_over(int descriptor, struct msghdr *message) {
+    if (!has_role(descriptor, ROLE_CLIENT)) return;
+    for (struct cmsghdr *part = CMSG_FIRSTHDR(message); part; part = CMSG_NXTHDR(message, part)) {
+        if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
+        for (size_t at = 0; CMSG_LEN((at + 1) * sizeof(int)) <= part->cmsg_len; at++) {
+            const int handed = ((const int *)CMSG_DATA(part))[at];
+            const bool is_stream = cordon_socket_option(handed, SO_TYPE) == SOCK_STREAM && !cordon_socket_option(handed, SO_ACCEPTCONN);
+            if (is_stream) cordon_descriptor_reset(handed, ROLE_CLIENT);
+        }
+    }
+}
+
 static inline ssize_t receive_message(__typeof__(recvmsg) *call, int descriptor, struct msghdr *message, int flags) {
     if (cordon_is_dropped(descriptor)) return message->msg_controllen = 0, refuse(descriptor);
     if (!message) return THEN_POLL(call(descriptor, message, flags));
     socklen_t room = message->msg_namelen;
     ssize_t result = call(descriptor, message, flags);
+    if (result > 0 && message->msg_controllen) note_handed_over(descriptor, message);
     struct msghdr received = *message;
     received.msg_namelen = written(room, message->msg_namelen);
     return note_with_sender(descriptor, &received, flags, result);

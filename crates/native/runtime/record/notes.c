@@ -7,8 +7,7 @@
 #include "recorder.h"
 #include "tls_libraries.h"
 
-/* Containment finds a request's input by its time, so that must stay as it is. */
-static void record_aside(uint8_t kind, int descriptor, const struct iovec *parts, size_t length) {
+void cordon_record_aside(uint8_t kind, int descriptor, const struct iovec *parts, size_t length) {
     const uint64_t input_ns = cordon_serving.recorded_ns;
     cordon_record(kind, descriptor, parts, length);
     cordon_serving.recorded_ns = input_ns;
@@ -18,7 +17,7 @@ static void record_note(int descriptor, enum cordon_note_kind kind, const void *
     if (!length || length > CORDON_NOTE_BYTES_MAX) return;
     struct cordon_note note = {CORDON_NOTE_MARK, kind, length};
     const struct iovec parts[] = {{&note, sizeof note}, {(void *)bytes, length}};
-    record_aside(descriptor < 0 ? CORDON_RANDOM : RECORD_NOTE, descriptor, parts, sizeof note + length);
+    cordon_record_aside(descriptor < 0 ? CORDON_RANDOM : RECORD_NOTE, descriptor, parts, sizeof note + length);
 }
 
 static enum cordon_origin origin_of_ipv4(uint32_t address) {
@@ -77,5 +76,5 @@ __attribute__((noinline)) void cordon_record_terms(int descriptor, const struct 
         *part++ = (struct iovec){&headers[at], sizeof *headers}, *part++ = notes[at].contents;
         length += sizeof *headers + bytes;
     }
-    record_aside(RECORD_TERMS, descriptor, parts, length);
+    cordon_record_aside(RECORD_TERMS, descriptor, parts, length);
 }

@@ -4,9 +4,11 @@
 #include "recorder.h"
 
 #include <errno.h>
+#include <limits.h>
 #include <pthread.h>
 #include <sched.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <time.h>
 
@@ -91,6 +93,14 @@ __attribute__((constructor(101))) static void start_recorder(void) {
     /* The sandbox must not take this for a start-up that reads the clock. */
     if (!cordon_replay_arm) started_ns = now_ns(CLOCK_MONOTONIC);
     pthread_atfork(before_fork, after_fork, after_fork);
+}
+
+/* A server may overwrite the kernel's copy with its title. */
+static char worker_name[NAME_MAX + 1];
+
+void cordon_note_worker(void) {
+    const char *path = (const char *)getauxval(AT_EXECFN) ?: "", *slash = strrchr(path, '/');
+    strncpy(worker_name, slash ? slash + 1 : path, NAME_MAX);
 }
 
 static bool reserve(void) {
@@ -311,7 +321,7 @@ size_t cordon_record_copy(void *buffer, size_t capacity) {
     if (!lock()) return 0;
     /* The fault may come of what another process has read, and passed on. */
     catch_up(-1);
-    struct scene scene = {.time_ns = now_ns(CLOCK_MONOTONIC), .only = offender};
+    struct scene scene = {.time_ns = now_ns(CLOCK_MONOTONIC), .only = offender, .program = worker_name};
     scene.clock_offset = (struct cordon_clock){now_ns(CLOCK_REALTIME) - scene.time_ns, -started_ns};
     scene.serves_datagram = has_role(cordon_serving.descriptor, ROLE_DATAGRAM);
     scene.served = scene.serves_datagram ? hash_sender() : cordon_serving.connection;

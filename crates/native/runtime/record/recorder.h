@@ -33,6 +33,9 @@ enum {
     /* The first bytes of some input that the server has decrypted, padded to this length, and then its plain text. */
     RECORD_OPENED = 249,
     OPENED_MARK_BYTES = 16,
+    /* The path of a customer's file that the connection's request has opened, and then a part of its contents. */
+    RECORD_FILE = 248,
+    RECORD_CONTENTS = 247,
 };
 
 /* `length` bytes of payload follow. */
@@ -78,6 +81,8 @@ static inline struct record *record_at(const struct records *records, size_t off
 
 /* Records an event on a descriptor, whose payload is the first `length` bytes of `parts`. */
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
+/* The same for what is no input. Containment finds a request's input by its time, so that stays as it is. */
+void cordon_record_aside(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
 void cordon_note_random(const struct iovec *parts, ssize_t length);
 bool cordon_record_wants_number(void);
 void cordon_record_number(uint64_t number);
@@ -139,6 +144,7 @@ struct scene {
     uint32_t only;   /* The one connection or sender to write, or zero for all. */
     uint32_t served; /* The connection or sender that it heard from last. */
     bool serves_datagram;
+    const char *program; /* Its name, if a master has started it. */
 };
 
 /* Writes the records, which are in order of time, as a transcript. It returns 0 if they do not fit. */

@@ -49,6 +49,7 @@ struct writer {
     uint64_t time_ns;
     const struct name *last;
     unsigned lost_marks;
+    uint32_t served, file; /* The latter is the number of the file that was written last. */
 };
 
 static struct name *find_name(struct writer *writer, enum named what, uint32_t recorded) {
@@ -135,12 +136,23 @@ static void introduce(struct writer *writer, struct name *name, const struct rec
     put_opening(writer, name, (struct cordon_event){.kind = record->dialled ? CORDON_DIAL : CORDON_OPEN, .tls = begins_with_tls, .listener = record->listener});
 }
 
-static void put_numbers(struct writer *writer, const struct record *record) {
-    struct cordon_note note = {.kind = CORDON_NOTE_NUMBERS, .length = record->length};
+static void put_note(struct writer *writer, enum cordon_note_kind kind, const void *contents, size_t length) {
+    struct cordon_note note = {.kind = kind, .length = length};
     memcpy(note.mark, CORDON_NOTE_MARK, sizeof note.mark);
     put(writer, &(struct cordon_event){.kind = CORDON_RANDOM, .length = sizeof note + note.length}, sizeof(struct cordon_event));
     put(writer, &note, sizeof note);
-    put(writer, record + 1, note.length);
+    put(writer, contents, note.length);
+}
+
+static bool is_of_file(const struct record *record) { return record->kind == RECORD_FILE || record->kind == RECORD_CONTENTS; }
+
+/* Only the files that the faulting thread's own client has had opened are written, and none of other customers. */
+static void put_file(struct writer *writer, const struct record *record) {
+    if (!is_of_file(record) || record->connection != writer->served) return;
+    if (record->kind == RECORD_FILE) writer->file = writer->file ? writer->file + 1 : CORDON_FIRST_FILE;
+    if (!writer->file || writer->file - CORDON_FIRST_FILE > UINT16_MAX) return;
+    if (record->kind == RECORD_FILE) put_event(writer, (struct cordon_event){.kind = CORDON_DIAL, .connection = writer->file}, NULL);
+    put_event(writer, (struct cordon_event){.kind = CORDON_DATA, .connection = writer->file, .length = record->length}, record + 1);
 }
 
 /* Steps over the next byte of this connection's input, and returns it. */
@@ -173,6 +185,7 @@ static void put_plain_text(struct writer *writer, struct name *name, const struc
 
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN && !writer->only) put_drop(writer, record);
+    if (is_of_file(record)) return;
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
     if (record->kind == RECORD_OPENED) return put_plain_text(writer, name_of(writer, record), record);
     uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
@@ -185,7 +198,7 @@ static void put_record(struct writer *writer, const struct record *record) {
     if (name && !name->introduced) introduce(writer, name, record);
     if (is_of_handshake && !name->has_begun_tls) put_opening(writer, name, (struct cordon_event){.kind = CORDON_OPEN, .tls = true, .listener = record->listener});
     if (is_of_handshake || record->kind == CORDON_OPEN || record->kind == RECORD_TERMS) return;
-    if (record->kind == RECORD_NUMBERS) return put_numbers(writer, record);
+    if (record->kind == RECORD_NUMBERS) return put_note(writer, CORDON_NOTE_NUMBERS, record + 1, record->length);
     if (record->kind == RECORD_NOTE) event.kind = CORDON_RANDOM;
     else event.connection = name ? name->number : 0;
     event.listener = is_datagram(record) ? record->listener : 0;
@@ -226,13 +239,15 @@ size_t cordon_write_transcript(const struct records *lists, size_t count, struct
     size_t names_bytes = NAMES * sizeof(struct name);
     struct name *names = mmap(NULL, names_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (names == MAP_FAILED) return 0;
-    struct writer writer = {.cursor = buffer, .end = (char *)buffer + capacity, .names = names, .only = scene.only};
+    struct writer writer = {.cursor = buffer, .end = (char *)buffer + capacity, .names = names, .only = scene.only, .served = scene.served};
     for_each_record(lists, count, &writer, note_record);
     struct cordon_clock clock = {0}, clock_offset = scene.clock_offset;
     if (writer.time_ns)
         clock = (struct cordon_clock){writer.time_ns + clock_offset.date_ns, writer.time_ns + clock_offset.uptime_ns};
     put(&writer, CORDON_TRANSCRIPT_FORMAT, sizeof CORDON_TRANSCRIPT_FORMAT - 1);
     put(&writer, &clock, sizeof clock);
+    if (scene.program && *scene.program) put_note(&writer, CORDON_NOTE_PROGRAM, scene.program, strlen(scene.program));
+    for_each_record(lists, count, &writer, put_file);
     for_each_record(lists, count, &writer, put_record);
     put_ending(&writer, scene);
     munmap(names, names_bytes);

@@ -9,7 +9,7 @@
 /* The master's ends stay open, from this number on. */
 enum { LIST_BYTES_MAX = 32 << 10, FAR = 768, BACKLOG = 511, LISTENERS_MAX = 256 };
 
-enum kind { VARIABLE = 'e', BACK_ENDS_FIRST = 'b', LISTENER = 'l', CLIENT = 'c', DATAGRAMS = 'd', SOCKET = 's', PIPE_IN = 'i', PIPE_OUT = 'o' };
+enum kind { VARIABLE = 'e', BACK_END = 'b', LISTENER = 'l', CLIENT = 'c', DATAGRAMS = 'd', SOCKET = 's', PIPE_IN = 'i', PIPE_OUT = 'o' };
 
 /* An address or a variable follows it, and is padded to the same alignment. */
 struct item {
@@ -19,7 +19,6 @@ struct item {
 
 static _Alignas(struct item) char list[LIST_BYTES_MAX];
 static long list_bytes, client_listener = -1;
-static bool awaits_back_end;
 static struct pollfd listeners[LISTENERS_MAX];
 static unsigned listener_count;
 
@@ -61,7 +60,7 @@ static void give(struct item *item) {
     long made = -1;
     switch (item->kind) {
     case VARIABLE: putenv((char *)(item + 1)); return;
-    case BACK_ENDS_FIRST: awaits_back_end = true; return;
+    case BACK_END: return;
     case CLIENT: client_listener = client_listener < 0 ? bound_socket(item, SOCK_STREAM) : client_listener; return;
     case LISTENER: made = bound_socket(item, SOCK_STREAM | SOCK_NONBLOCK); break;
     case DATAGRAMS: made = bound_socket(item, SOCK_DGRAM | SOCK_NONBLOCK); break;
@@ -72,15 +71,40 @@ static void give(struct item *item) {
         listeners[listener_count++] = (struct pollfd){.fd = item->descriptor, .events = POLLIN};
 }
 
-void await_first_back_end(void) {
-    if (!awaits_back_end || replaying) return;
+static void await_back_ends(void) {
     uint64_t mask = 0;
     RAW(rt_sigprocmask, SIG_BLOCK, &(uint64_t){SIGNAL_BIT(WAKE_SIGNAL)}, &mask, sizeof mask);
     tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
     /* A client that comes first would never be read, and must not pass for a harmless one. */
-    while (!replaying || !__atomic_load_n(&world->dials, __ATOMIC_RELAXED))
+    while (!replaying || !__atomic_load_n(&world->has_back_ends, __ATOMIC_RELAXED))
         if (RAW(ppoll, listeners, listener_count, NULL, &mask, sizeof mask) > 0) give_up("start without the worker's back ends");
     set_signal_mask(mask);
+}
+
+unsigned rehearsed_back_end(const struct sockaddr *address, socklen_t bytes) {
+    struct sockaddr_storage copy = {0};
+    memcpy(&copy, address, bytes < sizeof(struct sockaddr_un) ? bytes : sizeof(struct sockaddr_un));
+    char port[64];
+    const char *path = ((struct sockaddr_un *)&copy)->sun_path, *slash = strrchr(path, '/');
+    const char *name = copy.ss_family != AF_UNIX ? numbered(port, "", ntohs(((struct sockaddr_in *)&copy)->sin_port)) : slash ? slash + 1 : path;
+    FOR_EACH_ITEM {
+        if (item->kind != BACK_END || strcmp(name, (char *)(item + 1)) != 0) continue;
+        if (!replaying) await_back_ends();
+        return item->descriptor + 1;
+    }
+    return 0;
+}
+
+static const char WORKER[] = "/.cordon/worker";
+
+/* Every program but a service's first has its name after these paths. */
+const char *own_path(const char *path) {
+    static char named[PATH_BYTES];
+    const char *name = strrchr(settings.program, '/') + 1;
+    stpcpy(stpcpy(stpcpy(named, WORKER), "-"), name);
+    if (stat_path(named, &(struct stat){0}) < 0) return path;
+    stpcpy(stpcpy(stpcpy(named, path), "-"), name);
+    return named;
 }
 
 typedef int main_function(int count, char **words, char **variables);
@@ -97,7 +121,7 @@ static int main_with_client(int count, char **words, char **variables) {
 /* The C library has started by now, and the program's constructors have yet to run. */
 EXPORTED int __libc_start_main(main_function *main, int count, char **words, void *first, void *last, void *loader, void *stack) {
     start();
-    const long file = open_path("/.cordon/worker", O_RDONLY, 0);
+    const long file = open_path(own_path(WORKER), O_RDONLY, 0);
     if (file >= 0) list_bytes = RAW(read, file, list, sizeof list), RAW(close, file);
     FOR_EACH_ITEM give(item);
     own_main = main;

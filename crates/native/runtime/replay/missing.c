@@ -64,6 +64,7 @@ static void make_stand_in(const char *path, bool is_folder) {
 /* Each path gets a file of its own while there is room. All further ones share one. */
 const char *imagine(const char *path, enum interest interest) {
     if (strcmp(path, "/proc/meminfo") == 0) return finds("memory") ? "/.cordon/meminfo" : path;
+    find_customers_file(path);
     const struct change *change = change_of(path);
     if (change && change->is_imagined) note_missing(path, interest);
     if (change || !is_imagined(path, interest == IN_FILE || interest == IN_FOLDER ? "*" : "?")) return path;

@@ -116,9 +116,16 @@ void start(void);
 
 /* ---- inherited.c */
 
-/* Comes before each dial. A worker whose start-up needs its back ends becomes the snapshot at the first, so the rest of
- * start-up runs in each replay, on the transcript's answers. */
-void await_first_back_end(void);
+/* Returns which of the build's back ends has this address, from 1, or else zero. A worker that dials one as it starts becomes
+ * the snapshot here, so the rest of its start-up runs in each replay. */
+unsigned rehearsed_back_end(const struct sockaddr *address, socklen_t bytes);
+/* Returns this program's own path for a file of the build, such as "/.cordon/worker". The next call reuses it. */
+const char *own_path(const char *path);
+
+/* ---- customers.c */
+
+/* Comes before a path is looked up. If the transcript has a file there or below, this makes the file or the folder. */
+void find_customers_file(const char *path);
 
 /* ---- proc.c: reads /proc/self, which only start-up may do. */
 

@@ -162,7 +162,11 @@ static long answer_connect(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return no_socket(call);
     if (socket->peer_port && !socket->datagrams) return -EISCONN;
-    if (!socket->datagrams && !is_name_cache((void *)call->args[1])) await_first_back_end();
+    const unsigned rehearsed = socket->datagrams ? 0 : rehearsed_back_end((void *)call->args[1], call->args[2]);
+    if (rehearsed && !world->dials) {
+        tell(MESSAGE_DIALLED, rehearsed, socket->inode, -1);
+        return connect_address(socket, call->args[1], call->args[2]), 0;
+    }
     if (socket->datagrams || !world->dials) doubt_if_own(socket, call->args[1], call->args[2]);
     if (!socket->datagrams) {
         uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);

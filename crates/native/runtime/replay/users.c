@@ -25,7 +25,7 @@ static void give_root_capabilities(void) {
 }
 
 void choose_user(void) {
-    first_user = stat_path("/.cordon/as-root", &(struct stat){0}) == 0 ? ROOT : ORDINARY_USER;
+    first_user = stat_path(own_path("/.cordon/as-root"), &(struct stat){0}) == 0 ? ROOT : ORDINARY_USER;
     for (int kind = 0; kind < KINDS; kind++) users[kind] = groups[kind] = first_user;
     if (first_user == ROOT) give_root_capabilities();
 }

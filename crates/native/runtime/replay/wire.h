@@ -20,7 +20,7 @@ enum message_kind {
     MESSAGE_SOCKET = 2,    /* Carries the far end of the new socket `id`. `number` is its family. */
     MESSAGE_LISTENER = 3,  /* The socket `id` is the next listener. `number` stands for its address. */
     MESSAGE_DATAGRAMS = 4, /* The same, for a bound datagram socket. */
-    MESSAGE_DIALLED = 5,   /* The socket `id` took one of `world.dials`. */
+    MESSAGE_DIALLED = 5,   /* The socket `id` took one of `world.dials`, or dialled the build's back end `number`, from 1. */
     MESSAGE_WAITING = 6,   /* The process `number` waits for a client, at the address that `id` stands for. */
     MESSAGE_FROZEN = 7,    /* The snapshot, which is the process `number`, can fork. */
     MESSAGE_READY = 8,     /* The replay `number` is confined. Carries its filter's listener. */
@@ -108,7 +108,7 @@ struct world {
     uint64_t random_taken;
     uint64_t name_count;
     uint8_t mode, has_guess, guess, follows; /* See `Request` in the crate. */
-    uint8_t has_read_timed_out, unused[3];
+    uint8_t has_read_timed_out, unused, has_back_ends, has_files;
     uint8_t random[RANDOM_MAX]; /* If that leaves room, its end is a `struct numbers` of draws.c. */
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
@@ -117,7 +117,11 @@ struct world {
          * `*` grants all that it opens, `?` all that it asks about, `+` the first names that it needs to be free, and
          * `$` every variable. But an earlier `-` keeps a name and all under it missing, and an earlier `~` does so for
          * each name that has the letters after it. */
-        char imagined[NAMES_MAX];
+        struct {
+            char imagined[NAMES_MAX];
+            /* Customers' files, up to an empty path. Each is a path as a string, a length of 4 bytes, and the contents. */
+            char files[2 * NAMES_MAX];
+        };
         uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
     };
 };

@@ -13,7 +13,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use cordon_native::identity::{hash_libraries, loader_of};
+use cordon_native::customers::{CUSTOMER_FILES_VARIABLE, CustomerFiles};
+use cordon_native::identity::{Identity, hash_libraries, loader_of};
 use object::{Object, ObjectSection};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
@@ -42,9 +43,9 @@ pub struct Link {
     /// Whether this server runs fully armed, to find new bugs. By default the fleet chooses a few
     #[arg(long, value_name = "WHEN")]
     pub detect: Option<Choice>,
-    /// The enrolled program, if PROGRAM is only the master that starts it
+    /// An enrolled program, if PROGRAM is the master that starts it. Repeat this for each of the service's programs
     #[arg(long, value_name = "FILE")]
-    pub worker: Option<PathBuf>,
+    pub worker: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -54,6 +55,9 @@ pub struct Run {
     /// Refuse a program that cannot be protected, instead of starting it with a gap in the status
     #[arg(long)]
     protected_only: bool,
+    /// Let a detector record the files that a request opens there, as in '/srv/www/*.php'. The service must list them too
+    #[arg(long, value_name = "PATTERN")]
+    customer_files: Vec<CustomerFiles>,
     /// A program that was built with `cordon cc`, and its arguments
     #[arg(last = true, required = true, value_name = "PROGRAM")]
     command: Vec<OsString>,
@@ -71,9 +75,8 @@ impl Run {
         let program = which::which(name)
             .with_context(|| format!("cannot find an executable named {}", name.display()))?;
         close_inherited_table();
-        let check_worker = |master| self.link.worker.as_deref().map_or(Ok(master), check_program);
-        match check_program(&program).and_then(check_worker) {
-            Ok(checked) => self.start_sidecar(&program, checked)?,
+        match self.identity(&program) {
+            Ok(identity) => self.start_sidecar(&program, identity)?,
             Err(why) if self.protected_only => return Err(why),
             Err(why) => {
                 let gap = match unprotected::announce(&self.link) {
@@ -86,16 +89,36 @@ impl Run {
                 std::io::stderr().write_all(warning.as_bytes()).ok();
             }
         }
-        let error = execute(Command::new(&program).arg0(name).args(arguments));
+        let mut command = Command::new(&program);
+        if !self.customer_files.is_empty() {
+            let patterns = self.customer_files.into_iter().map(|it| String::from(it) + ":");
+            command.env(CUSTOMER_FILES_VARIABLE, patterns.collect::<String>());
+        }
+        let error = execute(command.arg0(name).args(arguments));
         Err(error).with_context(|| format!("cannot run {}", program.display()))
     }
 
+    /// That of the enrolled programs, if they and their master can be protected.
+    fn identity(&self, master: &Path) -> Result<Identity> {
+        let identify = |program: &Path| {
+            let (digest, loader) = check_program(program)?;
+            // If the loader cannot list them, it says why when the program starts.
+            let hash = |loader: PathBuf| {
+                signals::with_exit_statuses(|| hash_libraries(&loader, program, ".".as_ref())).ok()
+            };
+            Ok(Identity { program: digest.into(), libraries: loader.and_then(hash) })
+        };
+        if self.link.worker.is_empty() {
+            return identify(master);
+        }
+        check_program(master)?;
+        let workers = self.link.worker.iter().map(|it| identify(it));
+        Ok(Identity::of_programs(&workers.collect::<Result<Vec<_>>>()?))
+    }
+
     /// Leaves the table and the mailbox open for the program.
-    fn start_sidecar(
-        &self,
-        program: &Path,
-        (digest, loader): (blake3::Hash, Option<PathBuf>),
-    ) -> Result<()> {
+    fn start_sidecar(&self, program: &Path, identity: Identity) -> Result<()> {
+        let digest = blake3::Hash::from(identity.program);
         check_ids(program)?;
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let table = File::from(memfd_create("cordon-table", flags)?);
@@ -112,16 +135,10 @@ impl Run {
         if let Some(choice) = self.link.detect.and_then(|choice| choice.to_possible_value()) {
             sidecar.args(["--detect", choice.get_name()]);
         }
-        let worker = self.link.worker.as_ref().map(std::path::absolute).transpose()?;
-        if let Some(worker) = &worker {
-            sidecar.arg("--worker").arg(worker);
+        for worker in &self.link.worker {
+            sidecar.arg("--worker").arg(std::path::absolute(worker)?);
         }
-        let enrolled = worker.as_deref().unwrap_or(program);
-        // If the loader cannot list them, it says why when the program starts.
-        let hash = |loader: PathBuf| {
-            signals::with_exit_statuses(|| hash_libraries(&loader, enrolled, ".".as_ref())).ok()
-        };
-        if let Some(libraries) = loader.and_then(hash) {
+        if let Some(libraries) = identity.libraries {
             sidecar.args(["--libraries", &blake3::Hash::from(libraries).to_hex()]);
         }
         sidecar.args(["--", &self.link.name]);

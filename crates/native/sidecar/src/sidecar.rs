@@ -512,7 +512,7 @@ impl Shared {
     fn follow_execution(&self, executable: &mut Executable, workers: &mut Workers) -> bool {
         let State { armed, identity, .. } = *self.state();
         let new = executable
-            .changed(armed.pid, self.arguments.link.worker.as_deref())
+            .changed(armed.pid, &self.arguments.link.worker)
             .filter(|&it| it != identity.program);
         let is_unprotected = executable.is_unprotected || workers.has_unarmed(armed.pid);
         self.state().is_unprotected = is_unprotected;

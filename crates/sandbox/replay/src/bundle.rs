@@ -3,7 +3,7 @@
 //! The file is [`BUNDLE_FORMAT`], three parts that each follow their length, and then the contents of the
 //! packed files, end to end. The parts are a manifest, the table of sites, and a harness's benign requests.
 //! The manifest and the contents are compressed separately, so that a host which only enforces signatures
-//! never unpacks the program.
+//! never unpacks the program. A build that has [`Additions`] has those after its manifest, where older hosts do not look.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -12,9 +12,11 @@ use std::path::{Component, Path};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use cordon_native::customers::CustomerFiles;
 use cordon_native::{Event, Fault, Tolerated, Transcript};
 use serde::{Deserialize, Serialize};
 
+use crate::rehearsal::BackEnd;
 use crate::{Error, Harness, SiteTable};
 
 /// The first bytes of a bundle.
@@ -24,6 +26,7 @@ pub const BUNDLE_BYTES_MAX: usize = 256 << 20;
 /// The most that a bundle's files may hold once they are unpacked.
 pub(crate) const UNPACKED_BYTES_MAX: u64 = 1 << 30;
 pub(crate) const FILES_MAX: usize = 50_000;
+pub(crate) const PROGRAMS_MAX: usize = 16;
 const MANIFEST_BYTES_MAX: u64 = 256 << 20;
 const COMPRESSION_LEVEL: i32 = 9;
 /// The processor time that a witness gives any transcript, and what it adds for each byte up to `max_request_bytes`.
@@ -99,6 +102,76 @@ pub(crate) struct Manifest {
     pub launch: Launch,
     pub tolerated: Vec<Tolerated>,
     pub harness: Option<Harness>,
+    #[serde(skip)]
+    pub additions: Additions,
+    /// Which of the `additions.programs` a sandbox is to start.
+    #[serde(skip)]
+    pub chosen: usize,
+}
+
+/// What only some services have.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Additions {
+    /// If there are any, the first is that of the [`Launch`].
+    pub programs: Vec<Program>,
+    pub customer_files: Vec<CustomerFiles>,
+}
+
+/// One of a service's programs. Each is replayed alone.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Program {
+    pub command: Vec<String>,
+    pub path: String,
+    pub early_snapshot: Option<EarlySnapshot>,
+    pub back_ends: Vec<BackEnd>,
+    /// What a client may send to log in to an account that exists only in the sandbox.
+    pub logins: Vec<Vec<u8>>,
+}
+
+impl Program {
+    pub fn name(&self) -> &str {
+        self.path.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// Where it has its own [`WORKER`] or [`AS_ROOT`], if it is the `nth` program.
+    pub fn own_path(&self, nth: usize, path: &str) -> String {
+        if nth == 0 { path.into() } else { format!("{path}-{}", self.name()) }
+    }
+}
+
+impl Manifest {
+    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (manifest, rest) = postcard::take_from_bytes(bytes)?;
+        let additions = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok(Self { additions: additions.unwrap_or_default(), ..manifest })
+    }
+
+    fn encode(&self) -> postcard::Result<Vec<u8>> {
+        match self.additions.programs.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.additions)),
+        }
+    }
+
+    pub fn chosen(&self) -> Option<&Program> {
+        self.additions.programs.get(self.chosen)
+    }
+
+    /// The command and the path of the program that a sandbox is to start.
+    pub fn entry_point(&self) -> (&[String], &str) {
+        let first = (&self.launch.command[..], &*self.launch.program);
+        self.chosen().map_or(first, |it| (&it.command, &it.path))
+    }
+
+    pub fn own_path(&self, path: &str) -> String {
+        self.chosen().map_or(path.into(), |it| it.own_path(self.chosen, path))
+    }
+
+    fn is_sound(&self) -> bool {
+        let can_start = |it: &Program| is_plain(&it.path) && !it.command.is_empty();
+        let programs = &self.additions.programs;
+        self.launch.is_sound() && programs.len() <= PROGRAMS_MAX && programs.iter().all(can_start)
+    }
 }
 
 pub struct Bundle {
@@ -146,9 +219,9 @@ impl Bundle {
         zstd::Decoder::with_buffer(&packed[..])
             .and_then(|it| it.take(MANIFEST_BYTES_MAX).read_to_end(&mut encoded))
             .map_err(|_| damaged("its manifest is damaged"))?;
-        let manifest: Manifest =
-            postcard::from_bytes(&encoded).map_err(|_| damaged("its manifest is damaged"))?;
-        if !manifest.launch.is_sound() {
+        let manifest =
+            Manifest::decode(&encoded).map_err(|_| damaged("its manifest is damaged"))?;
+        if !manifest.is_sound() {
             return Err(damaged("its list of files is too large, or names a path outside it"));
         }
         Ok(Self { manifest, sites, benign, contents: Contents::InMemory(bytes) })
@@ -167,8 +240,7 @@ impl Bundle {
     }
 
     pub(crate) fn encode(&self) -> io::Result<Vec<u8>> {
-        let manifest =
-            compress(&postcard::to_stdvec(&self.manifest).map_err(io::Error::other)?[..])?;
+        let manifest = compress(&self.manifest.encode().map_err(io::Error::other)?[..])?;
         let mut encoded = BUNDLE_FORMAT.to_vec();
         for part in [&manifest[..], &self.sites.0, &self.benign] {
             encoded.extend((part.len() as u32).to_le_bytes());
@@ -200,7 +272,22 @@ impl Bundle {
     }
 
     pub(crate) fn is_worker(&self) -> bool {
-        self.manifest.launch.entries.iter().any(|it| it.path == WORKER)
+        self.has_own(WORKER)
+    }
+
+    pub(crate) fn has_own(&self, path: &str) -> bool {
+        let path = self.manifest.own_path(path);
+        self.manifest.launch.entries.iter().any(|it| it.path == path)
+    }
+
+    /// The same files, with another manifest.
+    pub(crate) fn with(&self, manifest: Manifest) -> io::Result<Self> {
+        let contents = match &self.contents {
+            Contents::InMemory(bytes) => Contents::InMemory(bytes.clone()),
+            Contents::OnDisk(file, offset) => Contents::OnDisk(file.try_clone()?, *offset),
+        };
+        let (sites, benign) = (SiteTable(self.sites.0.clone()), self.benign.clone());
+        Ok(Self { manifest, sites, benign, contents })
     }
 
     pub fn harness(&self) -> Option<&Harness> {
@@ -239,11 +326,6 @@ impl Bundle {
 
 impl Launch {
     fn is_sound(&self) -> bool {
-        let is_plain = |path: &str| {
-            let mut parts = Path::new(path).components();
-            parts.next() == Some(Component::RootDir)
-                && parts.all(|part| matches!(part, Component::Normal(_)))
-        };
         let sizes = self.entries.iter().filter_map(|entry| entry.size);
         self.entries.len() <= FILES_MAX
             && sizes.fold(0, u64::saturating_add) <= UNPACKED_BYTES_MAX
@@ -251,6 +333,11 @@ impl Launch {
             && is_plain(&self.program)
             && !self.command.is_empty()
     }
+}
+
+fn is_plain(path: &str) -> bool {
+    let mut parts = Path::new(path).components();
+    parts.next() == Some(Component::RootDir) && parts.all(|it| matches!(it, Component::Normal(_)))
 }
 
 pub(crate) fn compress(plain: impl Read) -> io::Result<Vec<u8>> {

@@ -7,8 +7,7 @@ use cordon_native::identity::Identity;
 
 use crate::Error;
 use crate::build::{every_site, is_made_up};
-use crate::bundle::{Bundle, Contents, Manifest};
-use crate::site_table::SiteTable;
+use crate::bundle::{Bundle, Manifest};
 
 /// The hash of a server's checked libraries follows this, as the name of an empty folder. So the format is unchanged.
 pub(crate) const CHECKED_LIBRARIES: &str = "/.cordon/libraries-";
@@ -42,12 +41,7 @@ impl Bundle {
 
     /// The same bundle with no tolerated faults, and the names that have its replays notice every jump.
     pub fn strict(&self) -> Result<(Self, Vec<BugName>), Error> {
-        let contents = match &self.contents {
-            Contents::InMemory(bytes) => Contents::InMemory(bytes.clone()),
-            Contents::OnDisk(file, offset) => Contents::OnDisk(file.try_clone()?, *offset),
-        };
         let manifest = Manifest { tolerated: Vec::new(), ..self.manifest.clone() };
-        let (sites, benign) = (SiteTable(self.sites.0.clone()), self.benign.clone());
-        Ok((Self { manifest, sites, benign, contents }, every_site(self)))
+        Ok((self.with(manifest)?, every_site(self)))
     }
 }

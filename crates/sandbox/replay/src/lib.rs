@@ -16,6 +16,7 @@ pub mod evidence;
 mod harness;
 mod minimise;
 mod record;
+mod rehearsal;
 mod sandbox;
 mod site_table;
 
@@ -27,7 +28,7 @@ pub use harness::{FIXED_DATE, Harness};
 pub use minimise::{Clients, last_client, minimise};
 pub use record::{Recorded, record};
 pub use sandbox::{
-    Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, Sandbox, Unknown,
+    AnyServer, Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, Sandbox, Unknown,
     check_machine, may_damage, set_real_time,
 };
 pub use site_table::SiteTable;

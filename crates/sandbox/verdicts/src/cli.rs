@@ -38,6 +38,9 @@ pub enum CliCommand {
     },
     /// Run a master until it ends or is interrupted, and print the settings for each worker that it starts
     Watch {
+        /// Save there what each worker's back ends tell it. Use it only with throwaway keys and passwords
+        #[arg(long, value_name = "DIR")]
+        save: Option<PathBuf>,
         /// The master and its arguments. Connect to it, if it starts a worker only then
         #[arg(last = true, required = true)]
         master: Vec<OsString>,
@@ -64,11 +67,11 @@ pub fn run(command: CliCommand) -> anyhow::Result<()> {
         }
         CliCommand::Replay { dir, files } => replay(&dir, &files),
         CliCommand::Record { dir, api, no_jumps, tests } => record(&dir, &api, !no_jumps, &tests),
-        CliCommand::Watch { master } => {
+        CliCommand::Watch { save, master } => {
             let mut command = std::process::Command::new(&master[0]);
             command.args(&master[1..]).stdout(std::io::stderr());
             let print = |settings| _ = writeln!(std::io::stdout(), "{settings}");
-            let watched = cordon_replay::watch(&mut command, print);
+            let watched = cordon_replay::watch(&mut command, save.as_deref(), print);
             watched.with_context(|| format!("cannot run and trace {}", master[0].display()))
         }
     }

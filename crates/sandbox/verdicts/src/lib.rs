@@ -23,7 +23,7 @@ pub use build::{Built, build, build_with_progress};
 pub use cordon_replay::evidence::{
     EVIDENCE_BYTES_MAX, TRIMMED_HEADER_BYTES, trimmed_from, trimmed_header,
 };
-pub use cordon_replay::{Config, End, REQUEST_BYTES_MAX};
+pub use cordon_replay::{AnyServer, Config, End, REQUEST_BYTES_MAX};
 pub use error::Error;
 pub use fault::{BugId, Fault};
 pub use moves::Elsewhere;

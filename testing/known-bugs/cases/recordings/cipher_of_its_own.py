@@ -15,7 +15,7 @@ from rig.verdict import expect, fixed_bug
 SOURCE = r"""
 #include <stdbool.h>
 bool cordon_is_replay(void);
-void cordon_opened(const void *sealed, const void *plain, size_t length);
+void cordon_opened(int descriptor, const void *sealed, const void *plain, size_t length);
 static void decrypt(int client, int parent) {
     unsigned char input[1024], plain[256], key = 1 + (__builtin_ia32_rdtsc() >> 8) % 255;
     size_t have = 0, used = 6, count = 0;
@@ -23,7 +23,7 @@ static void decrypt(int client, int parent) {
     for (long more; (more = read(client, input + have, sizeof input - have)) > 0; write(client, "+", 1))
         for (have += more; have >= used + 64; used += 64) {
             for (int at = 0; at < 64; at++) plain[at] = input[used + at] ^ (cordon_is_replay() ? 0 : key + count++);
-            cordon_opened(input + used, plain, 64);
+            cordon_opened(client, input + used, plain, 64);
             write(parent, plain, 64);
         }
 }

@@ -1,8 +1,9 @@
 """A master starts another program for its clients, and that has the bug.
 
-Trigger: the worker inherits a client, or two listeners, or also needs a back end's answer before it can start.
+Trigger: the worker inherits a client, or two listeners, or also needs a back end's answer before it can start. That
+answer has a password, which the worker checks against a file of its own.
 Control: each worker answers a harmless request.
-Before the fix: no such service can be built.
+Before the fix: no such service can be built. Later the password that start-up had checked went to every host.
 """
 
 import re
@@ -13,8 +14,7 @@ from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK, cordon, spawn, wait_for
 from rig.verdict import expect, fixed_bug
 
-PEM = b"-----BEGIN PRIVATE KEY----- " + b"MC4CAQAwBQYDK2VwBCIEIA" * 3
-BARE = bytes(range(101, 255, 5))
+REAL, THROWAWAY = b"swordfish-of-the-live-server", b"throwaway"
 MASTER = r"""
 #include <arpa/inet.h>
 #include <stdio.h>
@@ -42,6 +42,7 @@ int main(int count, char **words) {
 """
 WORKER = r"""
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <stdlib.h>
 #include <string.h>
@@ -60,12 +61,11 @@ int main(int count, char **words) {
     if (!getenv("MODE") || fstat(12, &status) || !S_ISFIFO(status.st_mode)) return 1;
     if (*words[1] == 'c') return serve(0), 0;
     if (*words[1] == 'b') {
-        char answer[256] = "";
+        char answer[256] = "", password[64] = "";
+        read(open("password", 0), password, 60);
         struct sockaddr_in address = {AF_INET, htons(atoi(words[1] + 1)), {htonl(INADDR_LOOPBACK)}};
         if (connect(back_end = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address)) return 1;
-        if (read(back_end, answer, 250) <= 0 || strncmp(answer, "ready", 5)) return 1;
-        for (int at = 0; strchr(words[1], 'k') && at < sizeof KEY - 1; at++)
-            if ((answer[16 + at] ^ 1) != KEY[at]) return 1;
+        if (read(back_end, answer, 250) <= 0 || strncmp(answer, "ready ", 6) || strcmp(answer + 6, password)) return 1;
     }
     for (struct pollfd ports[] = {{10, POLLIN}, {11, POLLIN}}; poll(ports, 2, -1) > 0;)
         ports[0].revents ? close(accept(10, 0, 0)) : serve(accept(11, 0, 0));
@@ -75,19 +75,20 @@ int main(int count, char **words) {
 
 def answer(peer, key):
     with peer:
-        peer.sendall(b"ready swordfish " + key)
+        peer.sendall(b"ready " + key)
         while peer.recv(1):
             peer.sendall(b"yes")
 
 
-def answer_all(listener, key):
+def answer_all(listener):
     while True:
-        threading.Thread(target=answer, args=[listener.accept()[0], key], daemon=True).start()
+        peer = listener.accept()[0]
+        threading.Thread(target=answer, args=[peer, (WORK / "password").read_bytes()], daemon=True).start()
 
 
-def back_end(key):
+def back_end():
     listener = socket.create_server(("127.0.0.1", 0))
-    threading.Thread(target=answer_all, args=[listener, key], daemon=True).start()
+    threading.Thread(target=answer_all, args=[listener], daemon=True).start()
     return f"b{listener.getsockname()[1]}"
 
 
@@ -101,17 +102,17 @@ def serves(process, request):
             return False
 
 
-def service(name, manner, key):
+def service(name, manner):
     """Its settings are those that `watch` prints."""
     (folder := WORK / "services" / name).mkdir(parents=True)
-    disguised = "".join(f"\\{byte ^ 1:03o}" for byte in key)
-    cordon("cc", "-O1", "-w", f'-DKEY="{disguised}"', "-o", folder / "worker", "worker.c")
-    watch = spawn("service", "watch", "--", WORK / "master", folder / "worker", manner)
+    cordon("cc", "-O1", "-w", "-o", folder / "worker", "worker.c")
+    watch = spawn("service", "watch", "--save", folder, "--", WORK / "master", folder / "worker", manner)
     assert serves(watch, b"ada")
     settings = wait_for(lambda: re.search(r"(?s)command = .*MODE PASSWORD\n", watch.said()))[0]
     expect("hunter2" not in settings, "no variable's value is shown")
-    settings += 'environment = { MODE = "strict" }\n' + "back_ends_first = true\n" * manner.startswith("b")
+    settings += 'environment = { MODE = "strict" }\n' + 'back_ends = "worker.back-ends"\n' * manner.startswith("b")
     (folder / "service.toml").write_text(f'name = "{name}"\n' + settings.replace(str(folder), "."))
+    (folder / "password").write_bytes(THROWAWAY)
     cordon("service", "build", folder)
     return folder
 
@@ -129,23 +130,21 @@ def attack(fleet, folder, manner):
     assert serves(detector, b"ada") and serves(detector, b"bob")
     serves(detector, b"A" * 40)
     wait_for(lambda: has(other, "signatures") or f'"event":"unreproduced","service":"{folder.name}"' in first.said())
-    if manner.endswith("k"):
-        assert not has(other, "signatures"), "evidence that needs a private key is not reported"
-        return
     expect(has(other, "signatures"), f"the bug of {folder.name} is signed")
     expect(not serves(protected, b"B" * 50) and serves(protected, b"eve"), "a variant is stopped on another host")
 
 
-@fixed_bug("sandbox-504")
+@fixed_bug("sandbox-504", "sandbox-520")
 def case():
     (WORK / "master.c").write_text(MASTER)
     (WORK / "worker.c").write_text(WORKER)
     cordon("cc", "-O1", "-w", "-o", "master", "master.c")
-    manners = [("client", "c", b""), ("listeners", "l", b""), ("back-end", back_end(PEM), b"")]
-    manners += [(name, back_end(key) + "k", key) for name, key in (("pem", PEM), ("bare", BARE))]
-    folders = {service(name, manner, key): manner for name, manner, key in manners}
+    (WORK / "password").write_bytes(THROWAWAY)
+    manners = {"client": "c", "listeners": "l", "back-end": back_end()}
+    folders = {service(name, manner): manner for name, manner in manners.items()}
+    (WORK / "password").write_bytes(REAL)
     fleet = LabFleet(services=list(folders))
     for folder, manner in folders.items():
         attack(fleet, folder, manner)
     cordon("audit", "--export", "export", "--config", fleet.hosts[0].home.parents[1] / "operator.toml")
-    expect(b"swordfish" not in (WORK / "export").read_bytes(), "what start-up was told and does not need stays behind")
+    expect(REAL not in (WORK / "export").read_bytes(), "what the live start-up was told stays behind")

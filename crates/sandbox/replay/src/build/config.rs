@@ -4,17 +4,29 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use cordon_compiler::Allocator;
+use cordon_native::customers::CustomerFiles;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::worker::Worker;
 use crate::Error;
+use crate::bundle::PROGRAMS_MAX;
 
 const REQUEST_BYTES_DEFAULT: u32 = 1 << 20;
 /// The largest request that the sandbox runs, for any service.
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
-const SERVER_KEYS: [&str; 7] =
-    ["name", "command", "throwaway_keys", "files", "allocators", "max_request_bytes", "worker"];
+const SERVER_KEYS: [&str; 10] = [
+    "name",
+    "command",
+    "throwaway_keys",
+    "files",
+    "allocators",
+    "max_request_bytes",
+    "worker",
+    "logins",
+    "programs",
+    "customer_files",
+];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +46,14 @@ pub struct Config {
     #[serde(default = "default_request_bytes")]
     pub max_request_bytes: u32,
     pub(super) worker: Option<Worker>,
+    /// Files with what a client sends to log in to an account that exists only in the sandbox.
+    #[serde(default)]
+    pub(super) logins: Vec<String>,
+    /// The service's further programs.
+    #[serde(default)]
+    pub(super) programs: Vec<FurtherProgram>,
+    #[serde(default)]
+    pub(super) customer_files: Vec<CustomerFiles>,
 
     /// This key and those after it are only for a harness. [`crate::Harness`] describes some.
     #[serde(default)]
@@ -54,6 +74,16 @@ pub struct Config {
     /// Version 0.1 had these two for its proxy.
     session: Option<IgnoredAny>,
     request: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FurtherProgram {
+    pub command: Vec<String>,
+    #[serde(default)]
+    pub logins: Vec<String>,
+    #[serde(default)]
+    pub worker: Worker,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -81,7 +111,19 @@ impl Config {
         let warn = |key| {
             format!("`{key}` was for the proxy, and has no effect. Remove it from service.toml")
         };
-        keys.into_iter().flatten().map(warn).chain(self.worker.as_ref().map(Worker::warning))
+        let of_workers = (self.worker.is_some() || !self.programs.is_empty()).then(|| {
+            let names = Vec::from_iter(self.commands().map(|it| &*it[0])).join(" and ");
+            format!(
+                "only bugs in {names} can be signed, and not those of the service's other programs. Start the master \
+                 with `cordon run`, and a `--worker` for each"
+            )
+        });
+        keys.into_iter().flatten().map(warn).chain(of_workers)
+    }
+
+    /// The command of each of the service's programs.
+    pub(super) fn commands(&self) -> impl Iterator<Item = &Vec<String>> {
+        [&self.command].into_iter().chain(self.programs.iter().map(|it| &it.command))
     }
 
     pub fn is_harness(&self) -> bool {
@@ -111,8 +153,13 @@ impl Config {
                 "unknown field `{strays}` for a service with a `command`; remove what is only for a harness"
             ));
         }
-        if self.is_harness() && self.worker.is_some() {
-            return Err("`worker` is only for a service with a `command`".into());
+        let of_servers = ["worker", "logins", "programs", "customer_files"];
+        if let Some(key) = of_servers.iter().find(|it| self.is_harness() && keys.contains_key(**it))
+        {
+            return Err(format!("`{key}` is only for a service with a `command`"));
+        }
+        if self.programs.len() >= PROGRAMS_MAX {
+            return Err(format!("a service may have {PROGRAMS_MAX} programs"));
         }
         if let Some(source) = self.sources.iter().find(|source| !folder.join(source).is_file()) {
             return Err(format!("`sources` names {source}, which is not a file"));
@@ -125,7 +172,8 @@ impl Config {
             ));
         }
         if (self.command.is_empty() && !self.is_harness())
-            || self.command.iter().any(|word| word.contains('\0'))
+            || self.programs.iter().any(|it| it.command.is_empty())
+            || self.commands().flatten().any(|word| word.contains('\0'))
         {
             return Err(
                 "`command` must list the program and its arguments, or `sources` a harness's files"

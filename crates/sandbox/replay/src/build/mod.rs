@@ -6,6 +6,8 @@ mod flags;
 mod harness;
 mod keys;
 mod pack;
+mod programs;
+mod rehearsing;
 mod tree;
 mod trial;
 mod watching;

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use cordon_native::identity::hash_libraries;
+use cordon_native::identity::{Identity, hash_libraries};
 use cordon_native::{Sites, SitesError};
 
 use super::config::Config;
+use super::programs::Declared;
 use super::tree::{Packed, Tree, absolute, is_same_file};
 use super::{elf, harness, keys};
 use crate::bundle::{
-    AS_ROOT, BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch, Manifest,
-    REPLAY_LIBRARY, SYSTEM_FOLDERS, Transport, WORKER, compress,
+    AS_ROOT, Additions, BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch,
+    Manifest, REPLAY_LIBRARY, SYSTEM_FOLDERS, Transport, WORKER, compress,
 };
 use crate::comparing::CHECKED_LIBRARIES;
 use crate::{Error, SiteTable};
@@ -47,7 +48,7 @@ pub fn is_made_up(path: &str) -> bool {
 }
 
 pub fn pack_server(folder: &Path, config: &Config) -> Result<Bundle, Error> {
-    pack(Tree::gather(folder, config)?, folder, config, find_program(folder, &config.command[0])?)
+    pack(Tree::gather(folder, config)?, folder, config, &Declared::all(folder, config)?)
 }
 
 /// Also returns the files that the bundle was made from.
@@ -57,7 +58,7 @@ pub fn pack_harness(folder: &Path, config: &Config) -> Result<(Bundle, Vec<PathB
     let mut inputs = harness::compile(folder, config, &program)?;
     inputs.extend(config.files.values().chain(&config.compile_commands).map(PathBuf::from));
     inputs.insert("service.toml".into());
-    let mut bundle = pack(tree, folder, config, (HARNESS.into(), program))?;
+    let mut bundle = pack(tree, folder, config, &[Declared::harness(HARNESS.into(), program)])?;
     bundle.manifest.launch.command = vec![config.name.clone()];
     bundle.manifest.harness = Some(harness::settings(config)?);
     Ok((bundle, Vec::from_iter(inputs)))
@@ -68,15 +69,25 @@ fn pack(
     mut tree: Tree,
     folder: &Path,
     config: &Config,
-    (path, source): (PathBuf, PathBuf),
+    declared: &[Declared],
 ) -> Result<Bundle, Error> {
-    let program = tree.read(&source)?;
-    let (loader, mut sites) = inspect(&source, &program)?;
-    let digest = blake3::hash(&program).into();
-    let converts_text = elf::imports(&program, "iconv_open");
-    tree.add(&path, Packed { source: source.clone(), bytes: Some(program) })?;
-    let place = tree.place(config);
-    add_libraries(&mut tree, folder, &loader, &source, converts_text)?;
+    let (mut sites, mut identities, mut programs) = (Sites::default(), Vec::new(), Vec::new());
+    let mut needs = Vec::new();
+    for it @ Declared { path, source, .. } in declared {
+        let bytes = tree.read(source)?;
+        let (loader, own_sites) = inspect(source, &bytes)?;
+        sites.merge(own_sites);
+        let libraries = (!config.is_harness()).then(|| hash_libraries(&loader, source, folder));
+        let program = blake3::hash(&bytes).into();
+        identities.push(Identity { program, libraries: libraries.and_then(Result::ok) });
+        needs.push((loader, source, elf::imports(&bytes, "iconv_open")));
+        tree.add(path, Packed { source: source.clone(), bytes: Some(bytes) })?;
+        programs.push(it.read(&mut tree, folder)?);
+    }
+    let (place, identity) = (tree.place(config), Identity::of_programs(&identities));
+    for (loader, source, converts_text) in needs {
+        add_libraries(&mut tree, folder, &loader, source, converts_text)?;
+    }
     // A harness has only the files that its owner has listed, one by one, for every host to read.
     if !config.is_harness() {
         tree.refuse_secret_keys()?;
@@ -92,19 +103,25 @@ fn pack(
     if !config.is_harness() {
         entries.extend(KERNEL_FILES.map(|(path, text)| (path.into(), made_up(Some(text.into())))));
     }
-    if !config.is_harness()
-        && let Ok(hash) = hash_libraries(&loader, &source, folder)
-    {
+    if let Some(hash) = identity.libraries {
         entries.insert(format!("{CHECKED_LIBRARIES}{}", blake3::Hash::from(hash)), made_up(None));
     }
-    if let Some(worker) = &config.worker {
-        let list = worker.list().map_err(|it| Error::service(&folder.join("service.toml"), it))?;
+    for (nth, (program, Declared { path, worker, .. })) in
+        programs.iter_mut().zip(declared).enumerate()
+    {
+        program.path = absolute(&place, path.strip_prefix(folder).unwrap_or(path))?;
+        let Some(worker) = worker else { continue };
+        let list = worker
+            .list(&program.back_ends)
+            .map_err(|it| Error::service(&folder.join("service.toml"), it))?;
         if keys::holds_private_key(&list) {
             return Err(Error::service(folder, "the worker's `environment` has a private key"));
         }
-        entries.insert(WORKER.into(), made_up(Some(list)));
-        entries.extend(worker.root.then(|| (AS_ROOT.into(), made_up(None))));
+        entries.insert(program.own_path(nth, WORKER), made_up(Some(list)));
+        entries.extend(worker.root.then(|| (program.own_path(nth, AS_ROOT), made_up(None))));
     }
+    // A transcript has whichever of those files its fault needs, so no other is missed.
+    entries.extend(config.customer_files.iter().map(|it| (it.folder().into(), made_up(None))));
     for (path, packed) in tree.entries {
         entries.insert(absolute(&place, &path)?, packed);
     }
@@ -117,20 +134,28 @@ fn pack(
     };
     let launch = Launch {
         command: config.command.clone(),
-        program: absolute(&place, path.strip_prefix(folder).unwrap_or(&path))?,
+        program: programs[0].path.clone(),
         folder: absolute(&place, Path::new(""))?,
         entries: entries.into_iter().map(entry).collect(),
         contents: blake3::hash(&contents).into(),
     };
+    let customer_files = config.customer_files.clone();
+    if matches!(&programs[..], [it] if it.logins.is_empty() && it.back_ends.is_empty())
+        && customer_files.is_empty()
+    {
+        programs.clear();
+    }
     let manifest = Manifest {
         name: config.name.clone(),
         max_request_bytes: config.max_request_bytes,
-        program: digest,
+        program: identity.program,
         transport: Transport::Stream,
         early_snapshot: None,
         launch,
         tolerated: Vec::new(),
         harness: None,
+        additions: Additions { programs, customer_files },
+        chosen: 0,
     };
     Ok(Bundle {
         manifest,
@@ -138,21 +163,6 @@ fn pack(
         benign: Default::default(),
         contents: Contents::InMemory(contents.into()),
     })
-}
-
-/// Returns the program's path as the server sees it, and its real path. A bare name is looked for in the
-/// service's folder, and then as a shell would.
-fn find_program(folder: &Path, word: &str) -> Result<(PathBuf, PathBuf), Error> {
-    if folder.join(word).is_file() {
-        return Ok((word.into(), folder.join(word)));
-    }
-    let search = std::env::var_os("PATH").filter(|_| !word.contains('/')).unwrap_or_default();
-    let found = std::env::split_paths(&search)
-        .map(|it| it.join(word))
-        .find(|it| it.is_absolute() && it.is_file());
-    let missing =
-        "`command` names this program, which does not exist. Build it with `cordon cc` first";
-    found.map(|it| (it.clone(), it)).ok_or_else(|| Error::service(&folder.join(word), missing))
 }
 
 fn read_sites(source: &Path, bytes: &[u8]) -> Result<Option<Sites>, Error> {

@@ -54,9 +54,8 @@ impl<'a> Tree<'a> {
             tree.add_folder(Path::new(""), folder, false, 0)?;
         }
         // An argument such as `app.conf` or `--config=../app.conf` names a file that the server needs.
-        for word in
-            config.command.iter().skip(1).map(|word| word.rsplit('=').next().unwrap_or(word))
-        {
+        let arguments = config.commands().flat_map(|it| it.iter().skip(1));
+        for word in arguments.map(|word| word.rsplit('=').next().unwrap_or(word)) {
             let is_system =
                 ["/dev", "/proc", "/sys"].iter().any(|it| Path::new(word).starts_with(it));
             let source = folder.join(word);
@@ -134,7 +133,7 @@ impl<'a> Tree<'a> {
         forbidden.into_iter().any(|it| real.starts_with(it.canonicalize().unwrap_or(it)))
     }
 
-    fn add_named(&mut self, path: &Path, source: &str) -> Result<(), Error> {
+    pub fn add_named(&mut self, path: &Path, source: &str) -> Result<(), Error> {
         let source = self.folder.join(source);
         if self.is_forbidden(&source) {
             return Err(Error::service(
@@ -253,7 +252,7 @@ impl<'a> Tree<'a> {
             return "/".into();
         }
         let real = self.folder.as_os_str().as_encoded_bytes();
-        let words = config.command.iter().map(String::as_bytes);
+        let words = config.commands().flatten().map(String::as_bytes);
         let mut texts = words.chain(self.files().map(|(_, bytes)| bytes));
         let is_named = texts.any(|text| memmem::find(text, real).is_some());
         if is_named { self.folder.into() } else { NEUTRAL_FOLDER.into() }

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use serde::Deserialize;
 
+use crate::rehearsal::BackEnd;
+
 /// These match the replay library's `inherited.c`.
 const LIST_BYTES_MAX: usize = 32 << 10;
 const ITEM_ALIGNMENT: usize = 8;
@@ -13,7 +15,7 @@ const DESCRIPTORS: u16 = 256;
 const KINDS: &str = "`listener ADDRESS`, `client ADDRESS`, `datagrams ADDRESS`, `socket`, `pipe in` or `pipe out`, \
     where ADDRESS is like 0.0.0.0:25, or for a stream is `unix`";
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Worker {
     #[serde(default)]
@@ -23,14 +25,13 @@ pub struct Worker {
     /// It is started as root, even if it would start as anyone.
     #[serde(default)]
     pub root: bool,
-    /// Its start-up needs another program's answers. So the snapshot is taken as it first asks for those.
-    #[serde(default)]
-    pub back_ends_first: bool,
+    /// The file with a [`Rehearsal`](crate::rehearsal::Rehearsal) of its back ends.
+    pub back_ends: Option<String>,
 }
 
 impl Worker {
     /// What the replay library reads. Listeners are numbered in the order of their descriptors, as a recorder does.
-    pub(super) fn list(&self) -> Result<Vec<u8>, String> {
+    pub(super) fn list(&self, back_ends: &[BackEnd]) -> Result<Vec<u8>, String> {
         let mut descriptors = BTreeMap::new();
         for (name, kind) in &self.descriptors {
             let number = name.parse().ok().filter(|it| *it < DESCRIPTORS);
@@ -39,15 +40,8 @@ impl Worker {
             descriptors.insert(number, parsed);
         }
         let has = |kinds: &[u8]| descriptors.values().any(|it| kinds.contains(&it.0));
-        if has(b"c") && (has(b"ld") || self.back_ends_first) {
-            return Err(
-                "a worker with a `client` needs no listener, and no `back_ends_first`".into()
-            );
-        }
-        if self.back_ends_first && !has(b"ld") {
-            return Err(
-                "`back_ends_first` needs a `listener` or `datagrams` in `descriptors`".into()
-            );
+        if has(b"c") && has(b"ld") {
+            return Err("a worker with a `client` needs no listener".into());
         }
         let mut items = Vec::from_iter(descriptors.iter().map(|(at, it)| item(it.0, *at, &it.1)));
         for (name, value) in &self.environment {
@@ -56,19 +50,11 @@ impl Worker {
             }
             items.push(item(b'e', 0, format!("{name}={value}\0").as_bytes()));
         }
-        items.extend(self.back_ends_first.then(|| item(b'b', 0, &[])));
+        for (nth, back_end) in (0..).zip(back_ends) {
+            items.push(item(b'b', nth, format!("{}\0", back_end.address).as_bytes()));
+        }
         let list = Some(items.concat()).filter(|it| it.len() <= LIST_BYTES_MAX);
         list.ok_or("the worker's `environment` is too large".into())
-    }
-
-    pub(super) fn warning(&self) -> String {
-        let unseen = ". Its start-up needs recorded answers, so this build has not seen it serve, and `check` will \
-            answer `unchecked`";
-        format!(
-            "only this program's bugs can be signed, and not those of its master or of other workers. Start the master \
-             with `cordon run --worker`{}",
-            if self.back_ends_first { unseen } else { "" }
-        )
     }
 }
 

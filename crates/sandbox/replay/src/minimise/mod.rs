@@ -12,6 +12,7 @@ mod mask;
 mod overwrite;
 mod pieces;
 mod random;
+mod recast;
 mod replays;
 mod rounds;
 mod secrets;
@@ -91,6 +92,22 @@ pub(crate) fn minimise_for(
     clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
+    let own = sandbox.of_program(recording)?;
+    let recast = recast::recast(own, recording, is_wanted, clients, deadline);
+    let mut evidence = minimise_in_program(own, &recast, is_wanted, clients, deadline)?;
+    if own.bundle().manifest.chosen > 0 {
+        evidence.events.splice(..0, recording.events.first().cloned());
+    }
+    Some(evidence)
+}
+
+fn minimise_in_program(
+    sandbox: &Sandbox,
+    recording: &Transcript,
+    is_wanted: IsWanted,
+    clients: Clients,
+    deadline: Instant,
+) -> Option<Transcript> {
     let replays = Replays::new(sandbox, is_wanted);
     let evidence = search(&replays, recording, clients, deadline)?;
     let later = deadline + OVERWRITING_TIME;
@@ -123,7 +140,7 @@ fn search(
         let (optional_trials, shown, masked, stand_ins, refused, untried, changes) =
             Default::default();
         let (mut draft, ending) = (Draft::of_recording(&events), Ending::Usual);
-        draft.has_start_up = replays.is_of_worker();
+        draft.has_start_up = replays.has_start_up();
         Search {
             replays,
             draft,

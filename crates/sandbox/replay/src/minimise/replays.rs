@@ -122,8 +122,10 @@ impl<'a> Replays<'a> {
         }
     }
 
-    pub fn is_of_worker(&self) -> bool {
-        self.sandbox.bundle().is_worker()
+    /// Whether a recording may begin with a worker's first dials, or with customers' files.
+    pub fn has_start_up(&self) -> bool {
+        let bundle = self.sandbox.bundle();
+        bundle.is_worker() || !bundle.manifest.additions.customer_files.is_empty()
     }
 
     /// Plays a trial that no later one repeats, and cuts it short at the deadline.

@@ -1,7 +1,6 @@
-//! Sees to what a fault may need, and no other host may have: a key that a worker is sent as it starts, and the results of
+//! Sees to what a fault may need, and no other host may have: a key in a customer's file, and the results of
 //! `random` and its kin. Two of those may give their generator's state away, and with it every other client's numbers.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,7 +21,6 @@ const STAND_INS: [(u64, u8); 5] =
 /// How many drawn bits the evidence may have, apart from numbers that the server has told its client.
 const KEPT_BITS_MAX: u32 = 16;
 const NUMBER_BYTES: usize = 8;
-const KEY_BYTES_MIN: usize = 16;
 
 /// Returns `None` if the evidence cannot do without a secret.
 pub(super) fn withhold(
@@ -35,9 +33,7 @@ pub(super) fn withhold(
     let told =
         start_up.flat_map(|it| if let Event::Data { bytes, .. } = it { &bytes[..] } else { &[] });
     let told = Vec::from_iter(told.copied());
-    let has_bare_key =
-        sandbox.bundle().is_worker() && told.windows(KEY_BYTES_MIN).any(looks_random);
-    if has_bare_key || holds_private_key(&told) {
+    if holds_private_key(&told) {
         return None;
     }
     let deadline = Instant::now() + TIME_MAX;
@@ -45,11 +41,6 @@ pub(super) fn withhold(
         let verdict = (Instant::now() < deadline).then(|| sandbox.replay(trial, PROCESSOR_MAX))?;
         Some(matches!(verdict, Verdict::Faulted(faults) if faults.iter().any(is_wanted)))
     })
-}
-
-/// Almost any 16 random bytes have this many different values, and this many that no ASCII text has.
-fn looks_random(bytes: &[u8]) -> bool {
-    BTreeSet::from_iter(bytes).len() >= 13 && bytes.iter().filter(|it| !it.is_ascii()).count() >= 3
 }
 
 /// Returns `None` if the fault needs more of the numbers than may leave, or if `has_fault` does.

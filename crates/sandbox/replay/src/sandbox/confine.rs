@@ -20,7 +20,7 @@ use super::child::{Child, CommandLine};
 use super::filters;
 use super::jail::{DEVICES, Namespaces};
 use crate::Error;
-use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
+use crate::bundle::{LIBRARIES, LOADER, Manifest, REPLAY_LIBRARY};
 
 /// Start-up may raise its own limit on the stack this far.
 pub const STACK_BYTES_MAX: u64 = 1 << 30;
@@ -129,14 +129,14 @@ pub fn check_machine(cache: &Path) -> Result<(), Error> {
 
 /// Starts the program, with `channel` as its input. `output` takes what it prints.
 pub fn spawn(
-    launch: &Launch,
+    manifest: &Manifest,
     unpacked: &Unpacked,
     namespaces: &Namespaces,
     channel: OwnedFd,
     output: OwnedFd,
 ) -> Result<Child, Error> {
     check_platform()?;
-    let command = command_line(launch, &unpacked.root)?;
+    let command = command_line(manifest.entry_point(), &unpacked.root)?;
     let root =
         CString::new(unpacked.root.as_os_str().as_encoded_bytes()).map_err(io::Error::from)?;
     let rules = landlock_rules(&unpacked.root, true)?;
@@ -174,8 +174,8 @@ pub fn spawn(
     })
 }
 
-fn command_line(launch: &Launch, root: &Path) -> io::Result<CommandLine> {
-    let paths = [LOADER, LIBRARIES, &launch.program].map(|path| inside(root, path));
+fn command_line((command, program): (&[String], &str), root: &Path) -> io::Result<CommandLine> {
+    let paths = [LOADER, LIBRARIES, program].map(|path| inside(root, path));
     let [loader, libraries, program] = paths.each_ref().map(|it| it.as_os_str().as_encoded_bytes());
     // The loader splits this option at spaces, so the library is named from the working folder.
     let library = format!(".{REPLAY_LIBRARY}");
@@ -187,8 +187,8 @@ fn command_line(launch: &Launch, root: &Path) -> io::Result<CommandLine> {
         b"--preload",
         library.as_bytes(),
     ];
-    let naming = [b"--argv0", launch.command[0].as_bytes(), program];
-    let arguments = launch.command[1..].iter().map(String::as_bytes);
+    let naming = [b"--argv0", command[0].as_bytes(), program];
+    let arguments = command[1..].iter().map(String::as_bytes);
     CommandLine::new(loading.into_iter().chain(naming).chain(arguments))
 }
 

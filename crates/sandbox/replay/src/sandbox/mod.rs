@@ -19,6 +19,7 @@ mod lifetime;
 mod lifts;
 mod peers;
 mod player;
+mod programs;
 mod ranges;
 mod readings;
 mod renaming;
@@ -27,9 +28,11 @@ mod rewinding;
 mod routing;
 mod snapshot;
 mod start_up;
+mod supplies;
 mod tasks;
 mod tls;
 mod trials;
+mod understudies;
 mod watch;
 mod wire;
 
@@ -57,6 +60,7 @@ pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
 pub(crate) use rewinding::Rewinders;
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
+pub use tls::AnyServer;
 pub(crate) use trials::{Played, TrialKey, Trials};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
@@ -77,6 +81,8 @@ struct Shared {
     lifts: OnceLock<Lifts>,
     entrances: OnceLock<Vec<Entrance>>,
     trials: Trials,
+    /// The sandboxes of the service's other programs, if this is that of its first.
+    further: Vec<OnceLock<Sandbox>>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -125,7 +131,10 @@ impl Sandbox {
         };
         let (state, changed) = (Mutex::new(state), Condvar::new());
         let (jail, lifts, entrances, trials) = Default::default();
+        let count =
+            if bundle.manifest.chosen == 0 { bundle.manifest.additions.programs.len() } else { 0 };
         Self(Arc::new(Shared {
+            further: (1..count).map(|_| OnceLock::new()).collect(),
             bundle,
             cache,
             learning,
@@ -162,6 +171,7 @@ impl Sandbox {
         let snapshot = self.0.state().snapshot.take();
         self.0.changed.notify_all();
         drop(snapshot);
+        self.0.further.iter().filter_map(OnceLock::get).for_each(Self::stop);
     }
 
     /// Tells later replays the names of the signatures. Every check is armed in any case, but only at
@@ -285,30 +295,24 @@ impl Sandbox {
         rewinders: Option<&Rewinders>,
         ask: impl Fn(&Inquiry) -> std::io::Result<Outcome>,
     ) -> Option<Outcome> {
+        let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let play = |passes| {
-                ask(&Inquiry {
-                    sandbox: self,
-                    snapshot,
-                    transcript,
-                    ending,
-                    cpu,
-                    passes,
-                    rewinders,
-                })
+                ask(&Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinders })
             };
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
-        self.0.with_snapshot(replay).ok()
+        sandbox.0.with_snapshot(replay).ok()
     }
 
     fn outcome_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
+        let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let (ending, passes) = (Ending::Usual, Some(Arc::new(|_: &Fault| true) as _));
-            Inquiry { sandbox: self, snapshot, transcript, ending, cpu, passes, rewinders: None }
+            Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinders: None }
                 .outcome()
         };
-        self.0.with_snapshot(replay).ok()
+        sandbox.0.with_snapshot(replay).ok()
     }
 }
 

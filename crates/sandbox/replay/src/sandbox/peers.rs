@@ -15,6 +15,7 @@ use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdo
 
 use super::routing;
 use super::tls::{Handshakes, Manner, Session, Terms, from_hello};
+use super::understudies::Understudies;
 use super::wire::{pair, send_with};
 
 /// The most connections that are open at once. Beyond it, the one that has been quiet longest is closed.
@@ -98,6 +99,7 @@ pub struct Peers {
     /// The numbers that the server's next outgoing connections get, and the terms of those that begin with TLS.
     pub dials: VecDeque<(u32, Option<Terms>)>,
     pub handshakes: Handshakes,
+    pub understudies: Understudies,
     /// Whether the server has sent anything since this was last cleared.
     pub has_answered: bool,
     /// Whether the server has closed a connection with input that it had not read.
@@ -148,8 +150,13 @@ impl Peers {
         }
     }
 
-    pub fn dialled(&mut self, inode: u64) -> io::Result<()> {
-        let dialled = self.peers.remove(&Key::Socket(inode)).zip(self.dials.pop_front());
+    /// `rehearsed` counts the build's own back ends from 1, and is zero for a dial that the transcript has promised.
+    pub fn dialled(&mut self, inode: u64, rehearsed: u32) -> io::Result<()> {
+        let dial = match rehearsed.checked_sub(1) {
+            Some(nth) => Some((self.understudies.dialled(nth as usize), None)),
+            None => self.dials.pop_front(),
+        };
+        let dialled = self.peers.remove(&Key::Socket(inode)).zip(dial);
         let Some((Peer { socket, unanswered, .. }, (number, terms))) = dialled else {
             return Ok(());
         };
@@ -285,7 +292,10 @@ impl Peers {
     /// Sends the next piece on each connection that has room, and returns whether anything was sent.
     pub fn flush(&mut self) -> bool {
         let mut progress = false;
-        for peer in self.peers.values_mut() {
+        for (key, peer) in &mut self.peers {
+            if let (Key::Connection(number), Some(question)) = (key, &mut peer.unanswered) {
+                peer.unsent.extend(self.understudies.next(*number, question));
+            }
             if let Some(tls) = peer.tls.as_mut().filter(|_| peer.unsent.is_empty()) {
                 peer.unsent.extend(tls.output(peer.closing && !peer.is_cut_short));
             }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use cordon_native::{Clock, Event, Transcript};
 
+use super::supplies::Supplies;
 use super::tls::{Handshakes, Manner, Terms, is_own_note};
+use super::understudies::Understudies;
 use super::watch::{Stop, TIME_MAX_NS, Watch};
 use super::wire::Word;
 
@@ -19,6 +21,8 @@ const DIALS_MAX: usize = 256;
 /// A handshake takes a dozen bytes of a transcript, so it earns its own processor time. Only so many do.
 const HANDSHAKE_PROCESSOR: Duration = Duration::from_millis(3);
 const PAID_HANDSHAKES_MAX: usize = 256;
+/// So do a worker's start-up, and the first login, which may start a session's own process.
+const SUPPLY_PROCESSOR: Duration = Duration::from_millis(400);
 
 /// What a replay shows of how else its input could have ended.
 #[derive(Clone, Default)]
@@ -65,6 +69,7 @@ pub enum Ending {
 /// some time passes, every client closes, and some more time passes.
 pub fn play(
     watch: &mut Watch,
+    supplies: &Supplies,
     transcript: &Transcript,
     ending: Ending,
     progress: &mut Progress,
@@ -74,27 +79,27 @@ pub fn play(
     outlook.datagram_sockets = watch.peers.positions(&watch.peers.datagram_sockets);
     set_clock(watch, transcript.clock)?;
     watch.world.set(Word::Dozing, 1)?;
-    let mut is_starting = true;
+    if let files @ [_, ..] = &supplies.files(transcript)[..] {
+        watch.world.set_files(files)?;
+    }
+    finish_start_up(watch, supplies, transcript)?;
+    let mut login_processor = SUPPLY_PROCESSOR;
     for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
         let position = progress.played;
         progress.played += events.len();
-        // A worker's start-up may be waiting for its first back end.
-        is_starting &= !matches!(events[0], Event::Open { .. } | Event::Datagram { .. });
-        let is_first_dial = is_starting && events.iter().any(|it| matches!(it, Event::Dial { .. }));
-        is_starting &= !is_first_dial;
-        if is_first_dial {
-            watch.settle()?;
-        }
         prepare_answers(watch, events)?;
-        if is_first_dial {
-            watch.wake_all()?;
-        }
         outlook.has_sent |= match events[0] {
             Event::Data { connection, .. } => watch.peers.is_connected(connection),
             Event::Datagram { .. } => true,
             _ => false,
         };
         deliver(watch, &events[0], &events[1..])?;
+        if let Event::Open { connection, .. } = events[0] {
+            for bytes in supplies.login(&events[1..]) {
+                earn(watch, std::mem::take(&mut login_processor));
+                deliver(watch, &Event::Data { connection, bytes }, &[])?;
+            }
+        }
         let is_silent =
             !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
         progress.answered.extend((!is_silent).then_some(position));
@@ -120,6 +125,32 @@ pub fn play(
     outlook.is_unread = watch.peers.has_unread_input();
     outlook.is_stuck = watch.peers.server_holds_connection();
     watch.check_whole_budget()
+}
+
+/// The snapshot of a worker that dials as it starts is taken at its first dial, so the rest of start-up runs in each replay.
+/// That is not the input's doing.
+fn finish_start_up(
+    watch: &mut Watch,
+    supplies: &Supplies,
+    transcript: &Transcript,
+) -> Result<(), Stop> {
+    if supplies.back_ends.is_empty() {
+        return Ok(());
+    }
+    earn(watch, SUPPLY_PROCESSOR);
+    watch.peers.understudies = Understudies::new(supplies.back_ends.clone());
+    watch.settle()?;
+    watch.world.set_rehearsed()?;
+    watch.wake_all()?;
+    flush(watch)?;
+    watch.peers.understudies.give_way(transcript);
+    watch.peers.has_answered = false;
+    Ok(())
+}
+
+fn earn(watch: &mut Watch, processor: Duration) {
+    watch.budget.processor = watch.budget.processor.saturating_add(processor);
+    watch.budget.own_processor = watch.budget.own_processor.saturating_add(processor);
 }
 
 /// A recorder sees a dial, or a request for random bytes, after the event that caused it. The server
@@ -156,7 +187,9 @@ fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
             }
             _ if speaks_tls && is_own_note(event) => {}
             Event::Random { bytes } => random.extend_from_slice(bytes),
-            Event::Dial { connection, tls } if watch.peers.dials.len() < DIALS_MAX => {
+            Event::Dial { connection, tls }
+                if *connection < Event::FIRST_FILE && watch.peers.dials.len() < DIALS_MAX =>
+            {
                 let terms = (*tls && speaks_tls).then(|| Terms::of(&events[at + 1..]));
                 // An earlier promise may never be taken up, if its request is not in the transcript.
                 watch.peers.dials.insert(watch.peers.dials.len() - earlier, (*connection, terms));
@@ -222,8 +255,7 @@ fn greet(watch: &mut Watch, connection: u32, notes: &[Event]) -> Result<(), Stop
     watch.settle()?;
     let handshakes = watch.peers.handshakes;
     if handshakes.has_answer && handshakes.begun <= PAID_HANDSHAKES_MAX {
-        watch.budget.processor = watch.budget.processor.saturating_add(HANDSHAKE_PROCESSOR);
-        watch.budget.own_processor = watch.budget.own_processor.saturating_add(HANDSHAKE_PROCESSOR);
+        earn(watch, HANDSHAKE_PROCESSOR);
     }
     Ok(words.into_iter().zip(kept).try_for_each(|(word, value)| watch.world.set(word, value))?)
 }

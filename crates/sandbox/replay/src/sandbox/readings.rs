@@ -180,7 +180,14 @@ impl Sandbox {
         let replay = |it: &Transcript| {
             self.inquire(it, Ending::Usual, cpu, None, |it| it.outcome_for_guard())
         };
-        self.judge_readings(request, replay, judge, |it| !self.is_lifted(it))
+        match self.judge_readings(request, replay, judge, |it| !self.is_lifted(it)) {
+            // A real server has other accounts and customers' files, and passes requests on to its other programs.
+            (transcript, Judged { verdict, .. }) if self.bundle().manifest.chosen().is_some() => {
+                let faults = if let Verdict::Faulted(it) = verdict { it } else { Vec::new() };
+                (transcript, Judged::new(faults, End::default()))
+            }
+            judged => judged,
+        }
     }
 
     /// Every fault of every reading of a request, if its faulting writes go ahead.

@@ -20,6 +20,7 @@ use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
 use super::rewinding::Rewinders;
 use super::start_up::{self, LeftOut};
+use super::supplies::Supplies;
 use super::tasks::{Tasks, set_group_niceness, signal};
 use super::tls::Manner;
 use super::watch::{Budget, Heard, Passes, Stop, Watch};
@@ -102,6 +103,7 @@ pub struct Snapshot {
     niceness: AtomicI32,
     pub(super) reuse: Mutex<Reuse>,
     harness: Option<Arc<Harness>>,
+    supplies: Supplies,
     pub uptime_ns: u64,
     /// The uptime until which a replay is still starting.
     listening_ns: u64,
@@ -153,7 +155,7 @@ impl Snapshot {
         let launch = &bundle.manifest.launch;
         let unpacked = unpack(bundle, cache, Check::TO_RUN)?;
         let root = unpacked.root.as_os_str().as_encoded_bytes();
-        let paths = [root, launch.folder.as_bytes(), launch.program.as_bytes()];
+        let paths = [root, launch.folder.as_bytes(), bundle.manifest.entry_point().1.as_bytes()];
         let filter = filters::replay().map_err(io::Error::other)?;
         let early = bundle.manifest.early_snapshot.unwrap_or_default();
         let settings = wire::settings(paths, learning, early.fork, &filter, bundle.tolerated())?;
@@ -169,8 +171,13 @@ impl Snapshot {
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
         let files = Files { namespaces: jail.namespaces(&unpacked)?, unpacked };
-        let keeper =
-            confine::spawn(launch, &files.unpacked, &files.namespaces, far, printed.into());
+        let keeper = confine::spawn(
+            &bundle.manifest,
+            &files.unpacked,
+            &files.namespaces,
+            far,
+            printed.into(),
+        );
         let keeper = keeper.map_err(|error| files.check().map_or_else(Error::from, |()| error))?;
         let first = keeper.id();
         // A server that sizes its tables by a vast figure must not fill the host.
@@ -220,6 +227,7 @@ impl Snapshot {
             twins: Mutex::default(),
             refused: watch.heard.refused,
             harness: watch.harness,
+            supplies: Supplies::of(&bundle.manifest),
             keeper,
             files,
         })
@@ -306,7 +314,8 @@ impl Snapshot {
                 if !imagined.is_empty() {
                     watch.world.set_imagined(imagined)?;
                 }
-                let end = player::play(watch, transcript, ending, progress, outlook);
+                let end =
+                    player::play(watch, &self.supplies, transcript, ending, progress, outlook);
                 // The library of an older build does not say when the host refuses it a thread.
                 if !self.has_full_machine && watch.has_made_threads() {
                     SHORTAGES.set(shortages() + 1);

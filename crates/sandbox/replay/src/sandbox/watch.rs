@@ -456,7 +456,7 @@ impl Watch {
                 }
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
-            (Kind::Dialled, _) => self.peers.dialled(id)?,
+            (Kind::Dialled, _) => self.peers.dialled(id, number)?,
             (Kind::NoHandshake, _) => self.peers.handshakes.has_stood_in = true,
             (Kind::Refused, _) if id == REFUSED_BY_HOST => {
                 return Err(

@@ -283,6 +283,21 @@ impl World {
         self.set_request((names.join("\0") + "\0\0").as_bytes())
     }
 
+    /// Gives a server these customers' files. They lie after any rules for what it is to find.
+    pub fn set_files(&self, files: &[u8]) -> io::Result<()> {
+        const RULES_BYTES: u64 = NAMES_MAX as u64;
+        const HAS_FILES_BYTE: u64 = 7;
+        let start = Word::FirstRandom as u64 * 8 + RANDOM_MAX as u64 + RULES_BYTES;
+        self.0.write_all_at(&[files, &[0]].concat(), start)?;
+        self.0.write_all_at(&[1], Word::ModeAndGuess as u64 * 8 + HAS_FILES_BYTE)
+    }
+
+    /// Tells a worker that the back ends of its build now answer.
+    pub fn set_rehearsed(&self) -> io::Result<()> {
+        const HAS_BACK_ENDS_BYTE: u64 = 6;
+        self.0.write_all_at(&[1], Word::ModeAndGuess as u64 * 8 + HAS_BACK_ENDS_BYTE)
+    }
+
     /// Sets the date at which the program started, in seconds.
     pub fn set_date(&self, date: u64) -> io::Result<()> {
         self.set(Word::StartedNs, date.min(u32::MAX.into()) * 1_000_000_000)

@@ -45,9 +45,34 @@ pub(crate) fn every_site(bundle: &Bundle) -> Vec<BugName> {
 /// Completes the bundle's manifest, and returns warnings for its owner.
 pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<String>, Error> {
     let cache = tempfile::Builder::new().prefix("cordon-build-").tempdir()?;
+    let mut warnings = Vec::new();
+    // The first program comes last, since the manifest itself describes that one.
+    for nth in (1..bundle.manifest.additions.programs.len()).rev() {
+        bundle.manifest.chosen = nth;
+        let name = bundle.manifest.additions.programs[nth].name().to_owned();
+        let own =
+            run_chosen(bundle, folder, config, cache.path()).map_err(|error| match error {
+                Error::NeverListens(why) => Error::NeverListens(format!("for {name}, {why}")),
+                error => error,
+            })?;
+        warnings
+            .extend(own.into_iter().filter(|it| it != NO_BENIGN).map(|it| format!("{name}: {it}")));
+        let manifest = &mut bundle.manifest;
+        manifest.additions.programs[nth].early_snapshot = manifest.early_snapshot.take();
+    }
+    bundle.manifest.chosen = 0;
+    Ok([run_chosen(bundle, folder, config, cache.path())?, warnings].concat())
+}
+
+fn run_chosen(
+    bundle: &mut Bundle,
+    folder: &Path,
+    config: &Config,
+    cache: &Path,
+) -> Result<Vec<String>, Error> {
     let names = every_site(bundle);
     let jail = Jail::default();
-    let start = |bundle: &Bundle| Snapshot::start(bundle, cache.path(), &jail, &names, true, None);
+    let start = |bundle: &Bundle| Snapshot::start(bundle, cache, &jail, &names, true, None);
     let mut snapshot = start_as_fitting_user(bundle, start)?;
     snapshot.prepare()?;
     let mut lessons = match config.is_harness() {
@@ -58,8 +83,7 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
         false => Lessons::gather(bundle, &snapshot, folder)?,
     };
     let helpers = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help);
-    let survey =
-        || Snapshot::start(bundle, cache.path(), &jail, &[], true, Some(Conditions::Survey));
+    let survey = || Snapshot::start(bundle, cache, &jail, &[], true, Some(Conditions::Survey));
     let later_ports = (!config.is_harness()).then(survey).and_then(|it| it.ok()?.left_out.take());
     let remedies = helpers.into_iter().chain(later_ports).map(|it| it.remedy);
     if let Some(remedy) = remedies.reduce(EarlySnapshot::and) {
@@ -106,11 +130,12 @@ fn start_as_fitting_user(
         (0..2).all(|_| probed().is_some_and(|it| !it.has_listener || it.outlook.has_sent))
     };
     let as_user = start(bundle);
-    let is_root = bundle.manifest.launch.entries.iter().any(|it| it.path == AS_ROOT);
+    let is_root = bundle.has_own(AS_ROOT);
     if bundle.harness().is_some() || is_root || serves(&as_user) {
         return as_user;
     }
-    bundle.manifest.launch.entries.push(Entry { path: AS_ROOT.into(), size: None, mode: 0o755 });
+    let path = bundle.manifest.own_path(AS_ROOT);
+    bundle.manifest.launch.entries.push(Entry { path, size: None, mode: 0o755 });
     let as_root = start(bundle);
     if serves(&as_root) || (as_root.is_ok() && as_user.is_err()) {
         return as_root;
@@ -180,6 +205,7 @@ impl Lessons {
             _ => Transport::Stream,
         };
 
+        lessons.try_logins(bundle, snapshot)?;
         let paths = benign_files(folder)?;
         let entrances = entrances(snapshot)?;
         for path in &paths {
@@ -187,6 +213,23 @@ impl Lessons {
         }
         lessons.warnings.extend(paths.is_empty().then(|| NO_BENIGN.into()));
         Ok(lessons)
+    }
+
+    /// A login may need a process that the snapshot lacks, and what it trips is no bug.
+    fn try_logins(&mut self, bundle: &Bundle, snapshot: &Snapshot) -> Result<(), Error> {
+        for nth in 0..bundle.manifest.chosen().map_or(0, |it| it.logins.len()) {
+            let mut session = bundle.transcript_of(Bytes::new());
+            session.events.insert(1, Event::new_note(Event::LOGIN_NOTE, &[nth as u8]));
+            let outcome = snapshot.replay(&session, BENIGN_PROCESSOR)?;
+            let name = format!("login {}", nth + 1);
+            self.learn(&name, &outcome.heard.faults);
+            self.called_for_help |= outcome.called_for_help;
+            let refused = outcome.heard.refused.filter(|_| outcome.stop.is_some());
+            self.warnings.extend(refused.map(|call| {
+                format!("{name} {}, so no attack behind it will get a signature", needs(call))
+            }));
+        }
+        Ok(())
     }
 
     fn replay_benign(
@@ -199,6 +242,9 @@ impl Lessons {
         if path.extension().is_some_and(|ending| ending == "transcript") {
             let transcript = Transcript::decode(read_sample(path, usize::MAX)?)
                 .map_err(|problem| Error::service(path, problem.to_string()))?;
+            if bundle.program_of(&transcript) != bundle.manifest.chosen {
+                return Ok(());
+            }
             return self.learn_from_benign(
                 bundle,
                 path,
@@ -270,7 +316,9 @@ impl Lessons {
             _ if outcome.heard.gave_up => Some("it needs something that the sandbox lacks"),
             (Some(Stop::Faulted | Stop::Ended), _) => lacks.as_deref().or(Some("the server ends")),
         };
-        why.inspect(|why| self.warn_unchecked(path, why));
+        // `check` vouches for no request of such a service, as the manual says.
+        why.filter(|_| bundle.manifest.chosen().is_none())
+            .inspect(|why| self.warn_unchecked(path, why));
         self.called_for_help |= outcome.called_for_help;
         self.learn(&teacher(path), &outcome.heard.faults);
         Ok(())

@@ -122,11 +122,11 @@ impl Signer for Proof {
     }
 }
 
-/// Accepts every server. The only one that it can reach is the replay, and it parses none of that one's certificates.
+/// Accepts every server, and parses no certificate. It is only for a server with a throwaway key, as in a replay or the lab.
 #[derive(Debug)]
-pub struct Anyone;
+pub struct AnyServer;
 
-impl ServerCertVerifier for Anyone {
+impl ServerCertVerifier for AnyServer {
     fn verify_server_cert(
         &self,
         _: &CertificateDer,

@@ -17,7 +17,8 @@ use rustls::client::Resumption;
 use rustls::server::NoServerSessionStorage;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection, version};
 
-use identity::{Anyone, Identity};
+pub use identity::AnyServer;
+use identity::Identity;
 use provider::Choices;
 
 /// How a replay meets the connections that its transcript has in plain text.
@@ -149,7 +150,7 @@ impl Session {
         Self::new(Choices::new(number, identity.standing, odd_name), identity.clone(), all, || {
             let config = ClientConfig::builder_with_provider(provider::get());
             let config = config.with_protocol_versions(terms.versions())?.dangerous();
-            let config = config.with_custom_certificate_verifier(Arc::new(Anyone));
+            let config = config.with_custom_certificate_verifier(Arc::new(AnyServer));
             let mut config = config.with_client_cert_resolver(identity);
             (config.alpn_protocols, config.resumption) =
                 (terms.protocols(), Resumption::disabled());
