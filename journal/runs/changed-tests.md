@@ -983,7 +983,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | `examples/outbreak.py` waits for the bug's own signature | As strict or stricter |
 | `no_more_threads.py`, `twin_of_a_renamed_bug.py`, `import_pins_a_new_signature.py`, `hearsay.rs` | As strict |
 | `descriptors_in_flight.py`, `sockets_and_files_that_differ.py`, `exploit_behind_other_file_calls.py`, `bug_behind_an_expired_certificate.py`, `short_token_that_speeds_the_fault.py`, `array_of_a_waiting_coroutine.py`, `override_on_a_full_disk.py` | As strict or stricter |
-| The expected failures in `pool_of_random_bytes.py`, `value_of_a_checked_form.py` and `discarded_input.py`, and those of undo-281 and user-281, were turned or narrowed | Not read by another |
+| The expected failures in `pool_of_random_bytes.py`, `value_of_a_checked_form.py` and `discarded_input.py`, and those of undo-281 and user-281, were turned or narrowed | As strict or stricter. Each part that was fixed became an assertion, and the rest is still expected to fail. `discarded_input.py` now needs its attack's first byte in its place |
 
 ## Changes with the budget for sandboxes
 
@@ -991,7 +991,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 |---|---|
 | `a_server_that_is_slow_to_start_is_kept_warm_on_any_host` became `a_slow_start_is_measured_and_its_program_stays_until_it_is_given_up`. The rule that it tested is now the agent's, in `budget.rs`, whose tests have it | As strict. `detectors_come_first_then_slow_starters_and_then_the_last_used` has the rule, though no test now takes a slow server through both halves |
 | That test's server spun for 2 billion checked turns, which passed start-up's limit of 60 s of processor time on crowded cores. It now spins for 100 million, and the test expects 15 ms. The threshold of 200 ms is tested in `budget.rs` | **Changed after it failed, and accepted.** The limit that it met was not its subject. It still shows that start-up is measured, though more coarsely |
-| `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | As strict in what they expect. **Looser in their controls:** neither now shows that the host refuses the first input, so both would pass if it stopped refusing |
+| `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | As strict in what they expect. **Looser in their controls:** neither now shows that the host refuses the first input, so both would pass if it stopped refusing. **Mended:** each now asserts that refusal, before its watcher starts and at its end |
 | `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | As strict |
 ## Changes to containment's tests after 0.3.0
 
@@ -1006,7 +1006,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | Change | Verdict |
 |---|---|
 | `containers.md` hands in `SHELF 24`, since `SHELF 16` is a short read | As strict. The test is about containers, and any exploit serves |
-| `to_server.md` expects no signature for the saved detection of one byte, hands in a longer one, and then has the server stop the short variant. It no longer shows that a saved detection becomes a transcript | Stricter on short variants, but **a test was lost:** that a harness's saved detection is signed on the server that replaces it. It needs a sample with a longer fault |
+| `to_server.md` expects no signature for the saved detection of one byte, hands in a longer one, and then has the server stop the short variant. It no longer shows that a saved detection becomes a transcript | Stricter on short variants, but **a test was lost:** that a harness's saved detection is signed on the server that replaces it. **Mended:** `saved_to_server.md` moves the same sample to a server that also writes that byte |
 
 ## Changes for real TLS, and for what is recorded
 
@@ -1096,5 +1096,11 @@ We did not find which change in between ended the miss, and made none for it. A 
 
 | Change | Verdict |
 |---|---|
-| `worker_replayed_alone.py` expected no signature for a worker whose start-up checks a key, since the key would have left. It now expects a signature for a worker that checks a password, and that the live password is not in the export | Awaiting a second reader. The setting that it tested is gone |
-| `cipher_of_its_own.py` passes its descriptor to `cordon_opened` | Awaiting a second reader. The hook has that argument now |
+| `worker_replayed_alone.py` expected no signature for a worker whose start-up checks a key, since the key would have left. It now expects a signature for a worker that checks a password, and that the live password is not in the export | As strict. The live password must stay behind even though start-up checks it, which covers a key too. The case no longer reaches the rule that withholds a key in PEM form |
+| `cipher_of_its_own.py` passes its descriptor to `cordon_opened` | As strict |
+
+## The audit's plant for S6
+
+| Change | Verdict |
+|---|---|
+| `planted.py` puts its timeouts only in requests that met no paused server, which are those that the judge counts | Made by the tester, as [the last one](testing-after-0.3.0.md) proposed after a run had failed. The judge is unchanged, and must find the same plant |
