@@ -10,6 +10,7 @@ Only the chosen options were built, and none was timed, since none is on the pat
 | Does a gap make the fleet unhealthy? | No. `protected` and `gaps` stand beside `healthy` | Failing would break scripts that wait for a fleet and then start its servers. One liar could also fail them by inventing a server |
 | How do counts reach the operator? | A question of its own, `WantCensus` | Adding them to `Presence` would put up to 1,024 rows in every answer to a recovery query |
 | Which services should have servers? | Those for which f+1 hosts say so | Fetching each build, of up to 64 MiB, to read its first bytes |
+| Where is it said which hosts should run a service? | In `operator.toml`, by patterns of names, so a host that joins is covered | In the log, all operators would share it, but it would need a new kind of entry, and approvals for what protects nothing. In `agent.toml`, a host that was set up wrongly would also be the one not to say so |
 | Is a program that is not enrolled armed? | It counts as not armed | Its sidecar has the table even if the program was built without checks |
 | Where are records of attacks kept? | The last 4,096 in each agent's memory, copied to `data/stops` with no sync. `Activity` says how many there are, so only attacked hosts are asked | The log would let any client add to what every host stores |
 | When is a record given out? | After 1.5 s | At once, it may lack the containment, which a server counts after the fault |

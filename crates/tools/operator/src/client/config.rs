@@ -1,5 +1,6 @@
 //! `operator.toml`, which tells a subcommand which fleet to talk to, and with which key.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -28,6 +29,9 @@ pub struct Config {
     /// How long the committee has to save a command, if the default of 30 s is too short.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub command_lifetime: Option<Duration>,
+    /// By service, the names of the hosts that should run its server. They may have `*` and `?`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub runs: BTreeMap<String, Vec<String>>,
 }
 
 impl Config {

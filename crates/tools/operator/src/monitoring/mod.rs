@@ -9,6 +9,7 @@ pub mod attacks;
 pub mod crowding;
 pub mod dashboard;
 mod decided;
+mod declared;
 pub mod draft;
 pub mod events;
 pub mod explain;

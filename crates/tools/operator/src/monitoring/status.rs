@@ -20,6 +20,7 @@ use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
 use crate::monitoring::crowding::{Crowded, find_crowded};
+use crate::monitoring::declared::find_shortfall;
 use crate::monitoring::health::{LAGGING, OTHER_VERSION, OVERRIDDEN, Unprotected, why_not_current};
 use crate::monitoring::lost_evidence::find_lost_evidence;
 use crate::monitoring::servers::{BuildServers, FleetCensus, Servers, gaps};
@@ -50,6 +51,8 @@ pub struct Status {
     pub gaps: Vec<String>,
     /// The hosts that run a server under a name that no service has.
     pub stray_servers: Vec<HostId>,
+    /// By service, the hosts that `operator.toml` says should run its server, and that do not.
+    pub absent_servers: BTreeMap<String, Vec<HostId>>,
     /// The hosts that run each version of Cordon.
     pub versions: BTreeMap<String, Vec<HostId>>,
     /// The current log could not be read, so the rest of this status may be of an earlier time.
@@ -160,6 +163,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         (survey_archivists(session), find_lost_evidence(session, &answers));
     let unreproduced = unreproduced_gaps(session, &census.detectors());
     let (services, strays) = (service_rows(session, &census), census.strays());
+    let shortfall = find_shortfall(session, &services, &census);
     let counted = answers.iter().filter(|&(host, _)| census.version(host).is_some()).count();
     let counts = (counted, answers.iter().count() - counted);
     let (chain, fleet) = (session.chain(), session.chain().fleet());
@@ -217,6 +221,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         evidence_missing: answers.iter().map(|(host, it)| (host, it.candidates_missing)).collect(),
         gaps: [
             all_gaps(session, &services, &strays, counts),
+            shortfall.gaps,
             unreproduced,
             census.harm_gaps(session),
             Vec::from_iter(census.disk_gap(session)),
@@ -226,6 +231,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         .concat(),
         services,
         stray_servers: strays,
+        absent_servers: shortfall.hosts,
         versions: census.versions(),
         protected: false,
         unordered,
