@@ -3,14 +3,14 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cordon_agent::setup::{
-    HostPublicKeys, Secret, module_of, module_path, sign_roster, write_toml,
+    HostPublicKeys, Secret, load_shared_roster, module_of, module_path, sign_roster, write_toml,
 };
 use cordon_agent::{Config, KeyFolder};
-use cordon_ledger::{Chain, Digest, Ed25519, Genesis};
+use cordon_ledger::{Chain, Digest, Ed25519, Genesis, Roster};
 use rand::RngExt;
 use rayon::prelude::*;
 
@@ -25,13 +25,18 @@ const SANDBOX_THREADS_PER_MACHINE: u64 = 8192;
 
 const REPLACE_AFTER: Duration = Duration::from_secs(30);
 
-/// Returns the fleet's id and its first committee.
+/// From this size, hashing the roster would be most of a host's start.
+const LARGE_FLEET: u32 = 20_000;
+/// Hosts take each other's word for a file of the code cache only once it is this old.
+const CACHE_SETTLES: Duration = Duration::from_secs(3);
+
+/// Returns the roster and the first committee.
 pub fn found(
     scenario: &Scenario,
     layout: &Layout,
     api: &Api,
     services: &[Built],
-) -> Result<(String, Vec<HostId>)> {
+) -> Result<(Arc<Roster>, Vec<HostId>)> {
     let (fleet, shared) = (super::constants(scenario, None), layout.shared());
     let keys = |host| {
         let first_term = blake3::derive_key("cordon lab first term", &fleet.secret(host));
@@ -55,6 +60,9 @@ pub fn found(
         ..Config::default()
     };
     fs::write(&common.roster, roster.to_bytes())?;
+    let load = || load_shared_roster(&common.roster, &common.fleet, &shared.join("code"));
+    let is_large = scenario.hosts >= LARGE_FLEET;
+    let cached_at = is_large.then(|| load().map(|_| Instant::now())).transpose()?;
     operator::configure(layout, &common, &operator)?;
     layout.local().into_par_iter().try_for_each(|host| {
         let (folder, (identity, first_term)) = (layout.home(host).join("keys"), keys(host));
@@ -70,8 +78,11 @@ pub fn found(
         }
         write_toml(&layout.config(host), &config)
     })?;
-    let chain = Chain::new(Arc::new(roster), Arc::new(Ed25519));
-    Ok((common.fleet, chain.committee().hosts().map(|host| host.0).collect()))
+    // The lab stands in for the machine's first host, whose checked copy all the others use.
+    cached_at.inspect(|at| std::thread::sleep(CACHE_SETTLES.saturating_sub(at.elapsed())));
+    let roster = Arc::new(if is_large { load()? } else { roster });
+    let chain = Chain::new(roster.clone(), Arc::new(Ed25519));
+    Ok((roster, chain.committee().hosts().map(|host| host.0).collect()))
 }
 
 /// Builds the genesis, and copies the modules to where the hosts will look for them.

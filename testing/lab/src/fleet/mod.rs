@@ -7,15 +7,18 @@ pub mod operator;
 pub mod processes;
 mod sandboxes;
 pub mod servers;
+mod slow_cores;
 mod up_down;
 
 use std::fs::{self, OpenOptions};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cordon_control_block::{Arrivals, ControlBlock};
+use cordon_ledger::Roster;
 
 use crate::api::Api;
 use crate::history::HostId;
@@ -37,6 +40,8 @@ pub struct Fleet {
     pub processes: Processes,
     /// The roster's digest.
     pub id: String,
+    /// Hosts share its copy in memory for as long as this is held.
+    _roster: Arc<Roster>,
     /// The first committee.
     pub founders: Vec<HostId>,
     program: PathBuf,
@@ -56,9 +61,10 @@ impl Fleet {
         let sockets = layout::sockets(&layout.dir);
         fs::create_dir_all(&sockets)?;
         let api = Api::new(sockets);
-        let (id, founders) = founding::found(scenario, &layout, &api, services)?;
+        let (roster, founders) = founding::found(scenario, &layout, &api, services)?;
+        let id = roster.id().to_string();
         let (processes, program) = (Processes::new(on_control_block)?, std::env::current_exe()?);
-        Ok(Self { layout, api, processes, id, founders, program, on_control_block })
+        Ok(Self { layout, api, processes, id, _roster: roster, founders, program, on_control_block })
     }
 
     pub fn command(&self, host: HostId) -> Vec<String> {
@@ -181,7 +187,7 @@ fn parts(dir: &Path) -> Vec<PathBuf> {
 
 /// Checks that the system allows enough threads. The lab never changes a system setting.
 fn check_thread_limit(hosts: usize) -> Result<()> {
-    const THREADS_PER_HOST: usize = 2;
+    const THREADS_PER_HOST: usize = 4;
     let setting = fs::read_to_string("/proc/sys/kernel/pid_max").unwrap_or_default();
     let (needed, allowed) =
         (hosts * THREADS_PER_HOST, setting.trim().parse().unwrap_or(usize::MAX));

@@ -1,6 +1,6 @@
 //! This machine's host processes: starting, signalling, killing and measuring them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Output, Stdio};
@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use rustix::process::{getpriority_process, setpriority_pgrp, setpriority_process};
 
 use super::sandboxes::Sandboxes;
+use super::slow_cores::{SlowCores, confine};
 use crate::history::HostId;
 
 /// The environment variable that tells a host its niceness.
@@ -35,6 +36,8 @@ pub struct Processes {
     closed: RwLock<bool>,
     /// Each process is killed with its group.
     have_workers: bool,
+    /// The hosts that are starved, and their cores.
+    starved: RwLock<Option<(BTreeSet<HostId>, SlowCores)>>,
 }
 
 impl Processes {
@@ -55,6 +58,7 @@ impl Processes {
             sandboxes,
             closed,
             have_workers: false,
+            starved: RwLock::default(),
         })
     }
 
@@ -86,11 +90,35 @@ impl Processes {
             let child = child.with_context(|| {
                 format!("cannot start host {host}: see `ulimit -u`, kernel.pid_max and free memory")
             })?;
+            self.place(host, child.id());
             self.children.lock().insert(host, child);
             Ok(())
         };
         self.wait_for_killed();
         self.parents.install(|| hosts.par_iter().try_for_each(start))
+    }
+
+    /// Gives `hosts`, of `local` in all, their share of the cores to themselves, and steals from those cores. It
+    /// ends any earlier starving.
+    pub fn starve(&self, hosts: &[HostId], local: usize, stolen: f64) -> Result<()> {
+        let share = hosts.len() as f64 / local as f64;
+        let cores = (share > 0.0).then(|| SlowCores::new(share, stolen)).transpose()?;
+        let starved = cores.map(|cores| (hosts.iter().copied().collect(), cores));
+        let was_starving = std::mem::replace(&mut *self.starved.write(), starved).is_some();
+        let all = rustix::thread::sched_getaffinity(None)?;
+        for (host, pid) in self.pids() {
+            match hosts {
+                [] if was_starving => confine(pid.as_raw() as u32, &all),
+                _ => self.place(host, pid.as_raw() as u32),
+            }
+        }
+        Ok(())
+    }
+
+    fn place(&self, host: HostId, pid: u32) {
+        if let Some((starved, cores)) = &*self.starved.read() {
+            confine(pid, if starved.contains(&host) { &cores.slow } else { &cores.others });
+        }
     }
 
     /// Runs a command to its end, at these processes' priority and not at the lab's.
@@ -137,6 +165,7 @@ impl Processes {
     /// Kills every host, and starts no more.
     pub fn close(&self) {
         *self.closed.write() = true;
+        *self.starved.write() = None;
         let hosts: Vec<_> = self.children.lock().keys().copied().collect();
         self.kill(&hosts);
         self.wait_for_killed();

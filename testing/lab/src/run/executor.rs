@@ -14,7 +14,7 @@ use super::machine::Machine;
 use super::state::{Ended, RunEvent, RunState};
 use super::stop_hosts::HostStopper;
 use super::{meter::Meter, roles};
-use crate::fleet::disk;
+use crate::fleet::{Fleet, disk};
 use crate::history::{Cause, FaultKind, HostId, Micros, Purpose, Record};
 use crate::inputs::Fixture;
 use crate::scenario::{Action, Disk};
@@ -161,7 +161,8 @@ impl Executor {
             Action::Outbreak(_) | Action::Backlog(_) | Action::Rotate(_) => {
                 return self.mark_disks();
             }
-            Action::Traffic(_) | Action::Deploy(_) => return,
+            // A starved host is held to every promise, so this is no fault in the history.
+            Action::Starve(_) | Action::Traffic(_) | Action::Deploy(_) => return,
         };
         if kind.stops_answers() {
             let stopper =
@@ -209,6 +210,7 @@ impl Executor {
                 Action::Outbreak(_) | Action::Worm(_) => {
                     self.tell_liars_of_outbreaks(machine.plan.outbreaks[*step].end)
                 }
+                Action::Starve(starve) => self.starve(hosts, starve.stolen)?,
                 Action::Backlog(backlog) => machine.set_network_conditions(!backlog.hurry),
                 _ => {}
             },
@@ -223,12 +225,18 @@ impl Executor {
                     let hosts = ended.iter().flat_map(|(_, hosts)| hosts);
                     machine.control_block.set_roles(hosts.map(|&host| (host, Role::Honest)));
                 }
+                Action::Starve(_) => self.starve(&[], 0.0)?,
                 Action::Backlog(_) => machine.set_network_conditions(true),
                 _ => {}
             },
             _ => {}
         }
         Ok(ended)
+    }
+
+    fn starve(&self, selected: &[HostId], stolen: f64) -> Result<()> {
+        let Fleet { layout, processes, .. } = &self.machine.fleet;
+        processes.starve(&layout.only_local(selected), layout.local().len(), stolen)
     }
 
     fn start(&self, step: usize, at: Micros, selected: &[HostId], replaced: Ended) {

@@ -35,6 +35,7 @@ impl HostSelector<'_> {
             Action::Traitors(traitors) => self.choose(traitors.who, traitors.count),
             Action::Crash(crash) => self.choose(crash.who, crash.count),
             Action::Pause(pause) => self.choose(pause.who, pause.count),
+            Action::Starve(starve) => self.choose(starve.who, starve.count),
             Action::Cut(cut) => self.choose(cut.who, cut.count),
             Action::Traffic(_) | Action::Backlog(_) | Action::Rotate(_) | Action::Deploy(_) => {
                 Vec::new()

@@ -37,6 +37,7 @@ pub enum Action {
     Crash(Crash),
     Pause(Pause),
     Cut(Cut),
+    Starve(Starve),
     Backlog(Backlog),
     Rotate(Rotate),
     Deploy(Deploy),
@@ -126,6 +127,15 @@ pub struct Cut {
     pub count: Option<Amount>,
     #[serde(default)]
     pub one_way: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Starve {
+    pub who: Who,
+    pub count: Option<Amount>,
+    /// The share of their cores' time that they lose.
+    pub stolen: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -225,6 +235,9 @@ impl Action {
                 sane(traffic.rate)?;
                 ensure_sane("skew", traffic.skew.unwrap_or(1.0))?;
             }
+            Self::Starve(it) => {
+                ensure!((0.0..=0.9).contains(&it.stolen), "`stolen` is a share, from 0 to 0.9")
+            }
             Self::Junk(junk) => sane(junk.rate)?,
             Self::Backlog(backlog) => ensure!(
                 backlog.certificates.is_none_or(|waves| (1..=backlog.entries).contains(&waves)),
@@ -263,6 +276,7 @@ impl Action {
             Self::Crash(_) => "crash",
             Self::Pause(_) => "pause",
             Self::Cut(_) => "cut",
+            Self::Starve(_) => "starve",
             Self::Backlog(_) => "backlog",
             Self::Rotate(_) => "rotate",
             Self::Deploy(_) => "deploy",

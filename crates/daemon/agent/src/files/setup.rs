@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cordon_ledger::{
     Digest, Genesis, HostRecord, LinkKey, Module, Operator, Operators, PublicKey, Roster,
-    SecretKey, Statement,
+    RosterError, SecretKey, Statement,
 };
 use cordon_link::LinkSecret;
 use cordon_sandbox::{Built, TrustedCopy};
@@ -138,22 +138,28 @@ fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
 
 /// Reads the roster file, and checks its seals and that its hash in hex is `fleet`.
 pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
-    checked_roster(path, std::fs::read(path).with_context(|| unreadable(path))?.into(), fleet)
+    let bytes = std::fs::read(path).with_context(|| unreadable(path))?;
+    checked_roster(path, Roster::read(bytes.into()), fleet)
 }
 
-/// Like [`load_roster`], but uses a copy in the code cache, which the agents of a machine share.
-pub(crate) fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
+/// Like [`load_roster`], but uses a copy and a summary in the code cache, which the agents of a machine share.
+pub fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
     let copy = TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?;
-    checked_roster(path, Bytes::from_owner(copy), fleet)
+    let summarize =
+        |bytes: Vec<u8>| Ok(Roster::read(bytes.into()).map_or(Vec::new(), |it| it.summary().into()));
+    let summary = TrustedCopy::of_part(path, code_cache, "summary", summarize).ok();
+    let summary = summary.filter(|it| it.digest() == copy.digest());
+    let summary = summary.map(Bytes::from_owner).unwrap_or_default();
+    checked_roster(path, Roster::read_with_summary(Bytes::from_owner(copy), summary), fleet)
 }
 
 fn unreadable(roster: &Path) -> String {
     format!("cannot use the roster {}; copy it from the operator", roster.display())
 }
 
-fn checked_roster(path: &Path, bytes: Bytes, fleet: &str) -> Result<Roster> {
+fn checked_roster(path: &Path, read: Result<Roster, RosterError>, fleet: &str) -> Result<Roster> {
     let advice = || format!("cannot use the roster {}", path.display());
-    let roster = Roster::read(bytes).with_context(advice)?;
+    let roster = read.with_context(advice)?;
     roster.check_seals().with_context(advice)?;
     let id = roster.id();
     ensure!(

@@ -6,6 +6,8 @@
 //! from that list. An attacker who can make hosts lose their seats therefore gains at most the bad
 //! hosts that the list already holds.
 
+use std::collections::BinaryHeap;
+
 use crate::membership::fleet::EligibleHost;
 use crate::{Digest, Fleet, HostId};
 
@@ -26,17 +28,18 @@ pub fn hosts_per_draw(seats: u8) -> usize {
 /// delaying joins or departures.
 pub(crate) fn drawn_hosts(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
     let wanted = hosts_per_draw(fleet.genesis().committee);
-    let mut ranked = vec![Vec::new(); usize::from(fleet.datacenters())];
-    for EligibleHost { host, datacenter, draw_number } in fleet.eligible() {
-        ranked[usize::from(datacenter)].push((rank(seed, draw_number), host));
-    }
-    let mut turns = Vec::new();
-    for (datacenter, mut hosts) in (0..=u8::MAX).zip(ranked) {
-        if hosts.len() > wanted {
-            hosts.select_nth_unstable(wanted);
-            hosts.truncate(wanted);
+    let mut ranked = vec![BinaryHeap::new(); usize::from(fleet.datacenters())];
+    fleet.eligible().for_each(|EligibleHost { host, datacenter, draw_number }| {
+        let (best, next) = (&mut ranked[usize::from(datacenter)], (rank(seed, draw_number), host));
+        if best.len() < wanted {
+            best.push(next);
+        } else if let Some(mut worst) = best.peek_mut().filter(|worst| next < **worst) {
+            *worst = next;
         }
-        hosts.sort_unstable();
+    });
+    let mut turns = Vec::new();
+    for (datacenter, best) in (0..=u8::MAX).zip(ranked) {
+        let hosts = best.into_sorted_vec();
         let tie = Digest::of("cordon tie", &(seed, datacenter));
         turns.extend(hosts.into_iter().enumerate().map(|(turn, (_, host))| (turn, tie, host)));
     }

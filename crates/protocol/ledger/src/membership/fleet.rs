@@ -162,7 +162,7 @@ impl Fleet {
 
     /// Whether `host` is enrolled, and may be drawn for a seat.
     pub(crate) fn is_eligible(&self, host: HostId) -> bool {
-        let founded = || self.roster.eligible[host.0 as usize].is_some();
+        let founded = || self.roster.eligible_in(host).is_some();
         self.has(host) && self.logged(host).map_or_else(founded, HostRecord::eligible)
     }
 
@@ -179,8 +179,8 @@ impl Fleet {
     pub(crate) fn eligible(&self) -> impl Iterator<Item = EligibleHost> {
         let founders = self.founders().map(|host| {
             let (updated, founded) =
-                (self.state.updated_founders.get(&host), &self.roster.eligible);
-            (host, updated.map_or(founded[host.0 as usize], HostRecord::eligible_in), host.0.into())
+                (self.state.updated_founders.get(&host), self.roster.eligible_in(host));
+            (host, updated.map_or(founded, HostRecord::eligible_in), host.0.into())
         });
         let joined =
             self.state.joined.iter().map(|it| (it.host, it.record.eligible_in(), it.draw_number));

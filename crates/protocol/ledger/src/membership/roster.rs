@@ -23,6 +23,9 @@ use crate::{
 /// A pass over the founders reads this many at a time.
 const PASS_HOSTS: usize = 4096;
 
+/// No datacenter has this number.
+const NOT_ELIGIBLE: u8 = u8::MAX;
+
 /// Why a roster cannot be made or used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RosterError {
@@ -45,8 +48,8 @@ pub struct Roster {
     records: Bytes,
     /// Every host's address must be of the same family as this one, the first founder's.
     pub(super) first_address: SocketAddr,
-    /// [`HostRecord::eligible_in`] for each host, so that a draw reads no record.
-    pub(super) eligible: Vec<Option<u8>>,
+    /// See [`Roster::summary`].
+    summary: Bytes,
     /// The ids of each datacenter's hosts.
     ranges: Vec<Range<u32>>,
     seals: Vec<(u8, Seal)>,
@@ -95,16 +98,34 @@ impl Roster {
         names: &[String],
         hosts: &[HostRecord],
     ) -> Result<Self, RosterError> {
-        Self::assemble(genesis, [&encode(&names), hosts.as_bytes()].concat().into(), Vec::new())
+        let founders = [&encode(&names), hosts.as_bytes()].concat().into();
+        Self::assemble(genesis, founders, Vec::new(), Bytes::new())
     }
 
     /// Reads a roster file, sealed or not. Use [`Roster::check_seals`] before trusting it.
     pub fn read(file: Bytes) -> Result<Self, RosterError> {
+        Self::read_with_summary(file, Bytes::new())
+    }
+
+    /// The same, with no pass over the records. `summary` is believed, and so must be this file's, or else empty.
+    pub fn read_with_summary(file: Bytes, summary: Bytes) -> Result<Self, RosterError> {
         let allows_redraws = !file.starts_with(&Self::FIRST_FORMAT.heading());
         let rest = Self::format(allows_redraws).body(&file)?.ok_or(RosterError::Malformed)?;
         let ((seals, genesis), founders) =
             postcard::take_from_bytes(rest).map_err(|_| RosterError::Malformed)?;
-        Self::assemble(Genesis { allows_redraws, ..genesis }, file.slice_ref(founders), seals)
+        let genesis = Genesis { allows_redraws, ..genesis };
+        Self::assemble(genesis, file.slice_ref(founders), seals, summary)
+    }
+
+    /// All that a start needs of the records as a whole. It has a byte for each host, which is its datacenter if the
+    /// host is eligible, and then the records' hash.
+    pub fn summary(&self) -> &[u8] {
+        &self.summary
+    }
+
+    /// [`HostRecord::eligible_in`] for a founder, without reading its record.
+    pub(super) fn eligible_in(&self, founder: HostId) -> Option<u8> {
+        Some(self.summary[founder.0 as usize]).filter(|&it| it != NOT_ELIGIBLE)
     }
 
     fn format(allows_redraws: bool) -> Format {
@@ -116,6 +137,7 @@ impl Roster {
         genesis: Genesis,
         mut founders: Bytes,
         seals: Vec<(u8, Seal)>,
+        mut summary: Bytes,
     ) -> Result<Self, RosterError> {
         let names = FounderNames::split_from(&mut founders).ok_or(RosterError::Malformed)?;
         let records = founders;
@@ -126,15 +148,18 @@ impl Roster {
         }
         let start = |dc| hosts.partition_point(|host| usize::from(host.datacenter()) < dc) as u32;
         let ranges = (0..genesis.datacenters.len()).map(|dc| start(dc)..start(dc + 1)).collect();
-        let eligible = hosts.iter().map(HostRecord::eligible_in).collect();
+        if summary.len() != hosts.len() + size_of::<Digest>() {
+            let eligible = hosts.iter().map(|it| it.eligible_in().unwrap_or(NOT_ELIGIBLE));
+            summary = eligible.chain(Digest::of_bytes(&records).0).collect();
+        }
         let label = if genesis.allows_redraws { "cordon roster 2" } else { "cordon roster" };
-        let (start, end) = (encode(&(label, &genesis)), Digest::of_bytes(&records));
-        let id = Digest::of_bytes(&[&start[..], &names.encoded, &end.0].concat());
+        let (start, end) = (encode(&(label, &genesis)), &summary[hosts.len()..]);
+        let id = Digest::of_bytes(&[&start[..], &names.encoded, end].concat());
         Ok(Self {
             id,
             genesis,
             names,
-            eligible,
+            summary,
             first_address: hosts[0].address(),
             records,
             ranges,
@@ -179,7 +204,7 @@ impl Roster {
 
     /// How many founders there are.
     pub fn count(&self) -> usize {
-        self.eligible.len()
+        self.records.len() / size_of::<HostRecord>()
     }
 
     pub fn hosts(&self) -> &[HostRecord] {

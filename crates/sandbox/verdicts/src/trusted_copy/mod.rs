@@ -43,7 +43,7 @@ impl TrustedCopy {
     }
 
     /// Like [`TrustedCopy::of`], but keeps only what `part` returns. The digest is that of the whole file.
-    pub(crate) fn of_part(
+    pub fn of_part(
         original: &Path,
         folder: &Path,
         extension: &str,
