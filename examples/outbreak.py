@@ -83,7 +83,7 @@ def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: st
     if (took := immunise(detector, others, variants)) is None:
         print(f"{bug}: no signature", flush=True)
         return False
-    rounds, missed = -(-example.options.variants // (len(example.bugs) * len(others))), 0
+    rounds, missed, ran_on = -(-example.options.variants // (len(example.bugs) * len(others))), 0, 0
     for _ in range(rounds):
         sent = [(server, next(variants), outcomes(server.api)) for server in others]
         for server, variant, _ in sent:
@@ -94,9 +94,11 @@ def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: st
             if not faults["blocked"] + faults["ran_on"] or faults["undecided"]:
                 missed += 1
                 (example.work / f"missed-{bug}-{missed}").write_bytes(b"".join(variant))
+            elif faults["ran_on"]:
+                ran_on += 1
     when = f"in {1000 * took:.0f} ms" if took else "before its attack"
     print(f"{bug}: armed everywhere {when}, with {others[0].signatures() - before} signatures;",
-          f"{missed} of {rounds * len(others)} variants got through", flush=True)
+          f"{missed} of {rounds * len(others)} variants got through, and {ran_on} ran on", flush=True)
     return missed == 0
 
 

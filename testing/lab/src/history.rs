@@ -356,6 +356,9 @@ pub struct Call {
     /// It went to the host's real server, and not to its API.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub live: bool,
+    /// The server made the attack's fault harmless, but could not undo its request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ran_on: bool,
 }
 
 impl Call {

@@ -193,6 +193,8 @@ pub struct Servers {
     pub hosts: usize,
     pub legit: Legit,
     pub attacks: Attacks,
+    /// Those of the attacks whose fault was made harmless, but whose request was not undone.
+    pub attacks_ran_on: u64,
     /// The stopped faults whose requests could not be undone, as the hosts count them.
     pub ran_on: u64,
 }
@@ -305,8 +307,9 @@ impl fmt::Display for Outcome {
             let CatchUp { hosts, max, .. } = self.catch_up_ms;
             writeln!(f, "time to catch up: {} (the slowest of {hosts} returns)", words(max))?;
         }
-        if let Servers { hosts: hosts @ 1.., legit, attacks, ran_on } = &self.servers {
-            let (stopped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
+        if let Servers { hosts: hosts @ 1.., legit, attacks, attacks_ran_on, ran_on } = &self.servers {
+            let stopped = attacks.sent - attacks.allowed - attacks_ran_on;
+            let answered = legit.sent - legit.blocked;
             writeln!(
                 f,
                 "real servers: {hosts}, which stopped {stopped} of {} attacks once armed, and answered \
@@ -314,7 +317,10 @@ impl fmt::Display for Outcome {
                 attacks.sent, legit.sent
             )?;
             if *ran_on > 0 {
-                writeln!(f, "requests that ran on after their fault was stopped: {ran_on}")?;
+                writeln!(
+                    f,
+                    "attacks that ran on, with only their fault stopped: {attacks_ran_on} (the hosts counted {ran_on} such faults in all)"
+                )?;
             }
         }
         self.deploys.failures.iter().try_for_each(|it| writeln!(f, "A DEPLOY FAILED: {it}"))?;

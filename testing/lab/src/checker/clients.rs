@@ -81,6 +81,7 @@ pub fn servers(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Verdict) -> 
         });
         if due.is_some_and(|due| at >= due) && facts.faults.correct(call.host, at) {
             servers.attacks.sent += 1;
+            servers.attacks_ran_on += u64::from(call.ran_on);
             if call.reply.may_pass() {
                 servers.attacks.allowed += 1;
                 let text =

@@ -163,7 +163,7 @@ fn reading(host: HostId) -> Reading {
 }
 
 fn call(host: HostId, purpose: Purpose, reply: Reply) -> Call {
-    Call { host, purpose, input: "mail/b1/0".into(), bytes: 9, took_us: MS, reply, live: false }
+    Call { host, purpose, input: "mail/b1/0".into(), bytes: 9, took_us: MS, reply, live: false, ran_on: false }
 }
 
 fn lying() -> FaultKind {

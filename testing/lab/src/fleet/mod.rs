@@ -1,5 +1,6 @@
 //! A fleet of real `cordon agent` processes, or this machine's share of one.
 
+mod crowding;
 pub mod disk;
 mod founding;
 pub mod layout;
@@ -63,7 +64,11 @@ impl Fleet {
         let api = Api::new(sockets);
         let (roster, founders) = founding::found(scenario, &layout, &api, services)?;
         let id = roster.id().to_string();
-        let (processes, program) = (Processes::new(on_control_block)?, std::env::current_exe()?);
+        let (processes, mut program) = (Processes::new(on_control_block)?, std::env::current_exe()?);
+        if on_control_block && crowding::is_crowded(layout.local().len()) {
+            program = crowding::copy_program(&program, &layout.shared())?;
+            processes.fix_addresses();
+        }
         Ok(Self { layout, api, processes, id, _roster: roster, founders, program, on_control_block })
     }
 

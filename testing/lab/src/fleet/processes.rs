@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use rustix::process::{getpriority_process, setpriority_pgrp, setpriority_process};
 
+use super::crowding;
 use super::sandboxes::Sandboxes;
 use super::slow_cores::{SlowCores, confine};
 use crate::history::HostId;
@@ -60,6 +61,11 @@ impl Processes {
             have_workers: false,
             starved: RwLock::default(),
         })
+    }
+
+    /// See [`crowding::fix_addresses`].
+    pub fn fix_addresses(&self) {
+        self.parents.broadcast(|_| crowding::fix_addresses());
     }
 
     /// Real servers, whose workers would outlive them.

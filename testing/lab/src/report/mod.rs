@@ -10,7 +10,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use crate::breakdown::Breakdown;
 use crate::facts::Facts;
 use crate::history::Run;
-use crate::outcome::{Outbreak, Outcome};
+use crate::outcome::{Attacks, Servers, Outbreak, Outcome};
 
 pub fn page(facts: &Facts, outcome: &Outcome, breakdown: &Breakdown) -> String {
     let page = html! {
@@ -49,7 +49,7 @@ fn header(outcome: &Outcome) -> Markup {
     let (timed, broken) = (outcome.timed().count(), outcome.breaches.len());
     let among = if timed > 1 { format!(", worst of {timed}") } else { String::new() };
     let out_of = |whole: u64| format!("of {}", number(whole as f64));
-    let tiles = [
+    let mut tiles = vec![
         ("Time to confirm", worst(|o| o.confirm_ms), format!("to a certificate{among}")),
         (
             "Time to immunity",
@@ -64,6 +64,14 @@ fn header(outcome: &Outcome) -> Markup {
             out_of(outcome.legit.sent) + " requests",
         ),
     ];
+    if let Servers { attacks: Attacks { sent: sent @ 1.., allowed, .. }, attacks_ran_on, .. } =
+        outcome.servers
+    {
+        let note = out_of(sent) + " on armed servers";
+        let stopped = sent - allowed - attacks_ran_on;
+        tiles.push(("Attacks stopped", number(stopped as f64), note.clone()));
+        tiles.push(("Attacks that ran on", number(attacks_ran_on as f64), note));
+    }
     html! {
         header {
             p.eyebrow { "Cordon lab · " (scenario) }

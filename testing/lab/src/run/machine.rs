@@ -116,11 +116,12 @@ impl Machine {
         self.record_lost_servers();
         let reply = match (served, is_attack) {
             (Served::Answered, _) | (Served::Broke, true) => Reply::Allow,
-            (Served::Dropped, _) | (Served::Broke, false) => {
+            (Served::Dropped | Served::RanOn, _) | (Served::Broke, false) => {
                 Reply::Block { entry: None, held: false }
             }
         };
-        let call = Call { live: true, ..self.call(sent, host, purpose, input, reply) };
+        let ran_on = served == Served::RanOn;
+        let call = Call { live: true, ran_on, ..self.call(sent, host, purpose, input, reply) };
         self.record_at(sent, Record::Check { call: call.clone() });
         Some((sent, call))
     }
@@ -159,7 +160,7 @@ impl Machine {
         reply: Reply,
     ) -> Call {
         let (bytes, took_us) = (input.bytes.len(), self.now() - sent);
-        Call { host, purpose, input: input.name.clone(), bytes, took_us, reply, live: false }
+        Call { host, purpose, input: input.name.clone(), bytes, took_us, reply, live: false, ran_on: false }
     }
 
     async fn post(&self, host: HostId, to: Endpoint, purpose: Purpose, input: &Input) -> Reply {

@@ -24,6 +24,7 @@ pub struct Counts {
     /// The agent's process. Another one counts from zero.
     agent: Option<u32>,
     stopped: u64,
+    ran_on: u64,
     went_ahead: u64,
 }
 
@@ -31,6 +32,8 @@ pub struct Counts {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct News {
     pub stopped: bool,
+    /// A request whose fault was stopped could not be undone.
+    pub ran_on: bool,
     /// A fault with no signature went ahead.
     pub went_ahead: bool,
 }
@@ -38,7 +41,7 @@ pub struct News {
 impl Counts {
     pub async fn from_now(fleet: &Fleet, host: HostId, service: &str) -> Self {
         let mut counts =
-            Self { host, service: service.into(), agent: None, stopped: 0, went_ahead: 0 };
+            Self { host, service: service.into(), agent: None, stopped: 0, ran_on: 0, went_ahead: 0 };
         counts.look(fleet).await;
         counts
     }
@@ -56,11 +59,15 @@ impl Counts {
             };
             counters.iter().filter(|it| is_wanted(it.0)).map(|it| *it.1 as u64).sum::<u64>()
         };
-        let stops = ["blocked", "stopped_by_detector", "ran_on", "ran_on_at_detector"];
-        let now = (stops.map(count).iter().sum(), count("undecided"));
-        let known = if agent == self.agent { (self.stopped, self.went_ahead) } else { (0, 0) };
-        (self.agent, self.stopped, self.went_ahead) = (agent, now.0, now.1);
-        News { stopped: now.0 > known.0, went_ahead: now.1 > known.1 }
+        let is_same = std::mem::replace(&mut self.agent, agent) == agent;
+        let has_risen = |known: &mut u64, now| std::mem::replace(known, now) * u64::from(is_same) < now;
+        let ran_on = count("ran_on") + count("ran_on_at_detector");
+        let stopped = ran_on + count("blocked") + count("stopped_by_detector");
+        News {
+            stopped: has_risen(&mut self.stopped, stopped),
+            ran_on: has_risen(&mut self.ran_on, ran_on),
+            went_ahead: has_risen(&mut self.went_ahead, count("undecided")),
+        }
     }
 
     /// A client that was cut off has not stayed long enough for a stop to be counted.

@@ -63,6 +63,8 @@ pub enum Served {
     Answered,
     /// It stopped the request, and went on serving the bystander.
     Dropped,
+    /// It made the fault harmless, but could not undo the request.
+    RanOn,
     /// It stopped serving the bystander.
     Broke,
 }
@@ -266,6 +268,9 @@ impl Server {
                 running.counts.settle(fleet).await;
             }
             running.attacked = Some(Instant::now());
+            if news.ran_on && !news.went_ahead {
+                return Ok(Served::RanOn);
+            }
             news.stopped && !news.went_ahead
         } else if !running.counts.look_after(fleet, &first).await.stopped {
             false
