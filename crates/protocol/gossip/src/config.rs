@@ -78,6 +78,13 @@ pub const ALLOWANCE_PER_DELAY: u32 = 3;
 /// The waits for one pulse are longer by this much at most, so a slow host that liars surround still polls in time.
 pub const ALLOWANCE_MAX: Time = Time::from_millis(400);
 
+/// Each further step of a repair waits this many times as long as timers have lately been late. Repair then stops
+/// growing while hosts wait about 20 ms for a core, and that is soon enough for a pulse to be in time.
+pub const PAUSE_PER_DELAY: u32 = 32;
+
+/// With no longer pauses than this, a host has asked every near neighbour and a member before its lease ends.
+pub const PAUSE_MAX: Time = Time::from_millis(1500);
+
 // Pulses. `journal/decisions/pulse.md` has their measurements.
 
 /// Each member seals one beat in each slot of the fleet's clock.

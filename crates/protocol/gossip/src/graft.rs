@@ -80,7 +80,8 @@ impl Grafts {
 
     fn due(&self, wave: usize, pulses: &Pulses) -> Option<Time> {
         let expected = pulses.overdue_at()?.saturating_sub(PULSE_GRACE);
-        Some(self.asked[wave].max(expected + Time::from_millis(GRAFT_WAVES[wave].0)))
+        let pauses = pulses.allowance.pause() * wave as u32;
+        Some(self.asked[wave].max(expected + Time::from_millis(GRAFT_WAVES[wave].0) + pauses))
     }
 
     pub fn next_tick(&self, pulses: &Pulses) -> Option<Time> {

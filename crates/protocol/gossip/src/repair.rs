@@ -131,7 +131,7 @@ impl Repair {
             Some(_) => self.next_for_pulse(cx, nonce, pulses, rng),
         };
         self.budget.charge(cx.now, POLL_COST);
-        self.resumes = cx.now + pause;
+        self.resumes = cx.now + pause + pulses.allowance.pause();
         let (height, sequence) = (cx.chain.height(), cx.sequence());
         if !pulses.has_caught_up() {
             return out.push(Output::Send(vec![peer], Message::Poll(height, sequence)));
@@ -210,7 +210,7 @@ impl Repair {
                 [false, true] => self.tightens_from,
                 [false, false] => Time::ZERO,
             };
-        let needed = pulses.overdue_at().map(|overdue| overdue.min(clocks_due));
+        let needed = pulses.overdue_at().map(|it| (it + pulses.allowance.pause()).min(clocks_due));
         needed.unwrap_or_default().max(self.resumes).max(self.budget.allowed_from())
     }
 }

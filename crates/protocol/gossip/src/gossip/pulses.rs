@@ -52,7 +52,8 @@ impl Gossip {
             self.repair.on_caught_up(cx.now);
         }
         self.pulses.allowance.on_turn(cx.now);
-        let waits = [self.next_widening_or_graft(), self.pulses.overdue_at()];
+        let waits =
+            [self.next_widening_or_graft(), Some(self.repair.next_tick(cx.now, &self.pulses))];
         self.pulses.allowance.expect_turn(cx.now, waits.into_iter().flatten().min());
         self.pulses.beats.beat(cx, &self.pulses.clock, &mut self.own_chains, key, out);
     }

@@ -202,7 +202,7 @@ impl Pulses {
         self.clock.has_passed(arrived, pulse.clock());
         if pulse.is_firm() {
             self.firm = (Some(pulse.slot()), arrived);
-            self.allowance = Allowance::default();
+            self.allowance.on_firm_pulse();
             self.firm_height = Some(pulse.highest().0);
         }
         self.served.clear();

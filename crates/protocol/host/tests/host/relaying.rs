@@ -194,3 +194,25 @@ fn a_lost_pulse_costs_a_host_two_copies_of_that_pulse_and_of_no_other() {
     world.run(ms(5900));
     assert_eq!(world.received[&leaf], 12 + 2);
 }
+
+/// Returns how many messages the average ordinary host gets in 10 s with no committee. If the machine `is_slow`, the
+/// hosts run only once in 100 ms.
+fn messages_with_no_pulse(is_slow: bool) -> usize {
+    let mut world = World::start(&genesis(300, HOUR), |_| true);
+    world.run(ms(3000));
+    let ordinary = world.ordinary();
+    world.hosts.retain(|it, _| ordinary.contains(it));
+    world.received.clear();
+    for _ in 0..100 {
+        world.stalled =
+            (ordinary.iter().copied().filter(|_| is_slow).collect(), world.now() + ms(80));
+        world.run(ms(100));
+    }
+    ordinary.iter().map(|host| world.received[host]).sum::<usize>() / ordinary.len()
+}
+
+#[test]
+fn hosts_that_wait_for_a_core_repair_more_slowly() {
+    let [quick, slow] = [false, true].map(messages_with_no_pulse);
+    assert!(2 * slow <= quick, "{quick}, {slow}");
+}
