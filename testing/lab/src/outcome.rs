@@ -307,7 +307,9 @@ impl fmt::Display for Outcome {
             let CatchUp { hosts, max, .. } = self.catch_up_ms;
             writeln!(f, "time to catch up: {} (the slowest of {hosts} returns)", words(max))?;
         }
-        if let Servers { hosts: hosts @ 1.., legit, attacks, attacks_ran_on, ran_on } = &self.servers {
+        if let Servers { hosts: hosts @ 1.., legit, attacks, attacks_ran_on, ran_on } =
+            &self.servers
+        {
             let stopped = attacks.sent - attacks.allowed - attacks_ran_on;
             let answered = legit.sent - legit.blocked;
             writeln!(

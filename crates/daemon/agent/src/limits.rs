@@ -118,8 +118,12 @@ pub const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 // The network.
 
 /// Each socket asks for buffers of this size, to absorb bursts. The system uses the memory only while
-/// datagrams are queued. `packaging/sysctl.conf` permits the same size.
+/// datagrams are queued. `packaging/sysctl.conf` permits that.
 pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// A member asks for this much to receive on its main socket, which holds 14,000 full datagrams. A backlog of 100,000
+/// reports is 9,000 at once. Those that then wait too long are dropped unread, the oldest first.
+pub const MEMBER_RECEIVE_BYTES: usize = 16 << 20;
 
 /// This many messages, of this size in all, may wait for a note on their sender's clock to be saved. That
 /// covers a write of 20 ms on a member that gets 50,000 messages a second. Further ones are dropped.

@@ -163,7 +163,16 @@ fn reading(host: HostId) -> Reading {
 }
 
 fn call(host: HostId, purpose: Purpose, reply: Reply) -> Call {
-    Call { host, purpose, input: "mail/b1/0".into(), bytes: 9, took_us: MS, reply, live: false, ran_on: false }
+    Call {
+        host,
+        purpose,
+        input: "mail/b1/0".into(),
+        bytes: 9,
+        took_us: MS,
+        reply,
+        live: false,
+        ran_on: false,
+    }
 }
 
 fn lying() -> FaultKind {
@@ -198,6 +207,15 @@ fn a_real_server_must_drop_every_attack_after_the_deadline_and_serve_every_other
         .at(1201, Record::Check { call: Call { live: true, ..call } })
         .breaks(&[Deadline]);
     served(4000, Purpose::Legit, Reply::Block { entry: None, held: false }, &[NoFalseBlock]);
+}
+
+#[test]
+fn an_attack_that_ran_on_is_not_counted_as_stopped() {
+    let call = call(5, Purpose::Unseen(0), Reply::Block { entry: None, held: false });
+    let served = |ran_on| Record::Check { call: Call { live: true, ran_on, ..call.clone() } };
+    let outcome = TestHistory::new().at(3000, served(true)).at(3001, served(false)).breaks(&[]);
+    assert_eq!(outcome.servers.attacks_ran_on, 1);
+    assert!(outcome.to_string().contains("stopped 1 of 2 attacks"), "{outcome}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use nix::sys::personality::{self, Persona};
+use nix::libc;
 
 const HOSTS_PER_CORE: usize = 150;
 
@@ -26,6 +26,8 @@ pub fn copy_program(program: &Path, folder: &Path) -> io::Result<PathBuf> {
 }
 
 /// The programs that the calling thread starts will all have the same addresses, if the system permits that.
+#[expect(unsafe_code)]
 pub fn fix_addresses() {
-    _ = personality::get().and_then(|it| personality::set(it | Persona::ADDR_NO_RANDOMIZE));
+    // SAFETY: the call takes no pointer, and changes nothing in this process.
+    unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as _) };
 }

@@ -11,6 +11,7 @@ pub mod servers;
 mod slow_cores;
 mod up_down;
 
+use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
@@ -64,12 +65,22 @@ impl Fleet {
         let api = Api::new(sockets);
         let (roster, founders) = founding::found(scenario, &layout, &api, services)?;
         let id = roster.id().to_string();
-        let (processes, mut program) = (Processes::new(on_control_block)?, std::env::current_exe()?);
+        let (processes, mut program) =
+            (Processes::new(on_control_block)?, std::env::current_exe()?);
         if on_control_block && crowding::is_crowded(layout.local().len()) {
             program = crowding::copy_program(&program, &layout.shared())?;
             processes.fix_addresses();
         }
-        Ok(Self { layout, api, processes, id, _roster: roster, founders, program, on_control_block })
+        Ok(Self {
+            layout,
+            api,
+            processes,
+            id,
+            _roster: roster,
+            founders,
+            program,
+            on_control_block,
+        })
     }
 
     pub fn command(&self, host: HostId) -> Vec<String> {
@@ -127,6 +138,23 @@ impl Fleet {
             tokio::time::sleep(Duration::from_millis(25)).await;
         }
         Ok(())
+    }
+
+    /// For each socket of a running host, how many datagrams the kernel has dropped because it was full.
+    pub fn overflows(&self) -> Vec<(HostId, f64)> {
+        let name = |host| {
+            let address = self.layout.address(host);
+            (
+                format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port()),
+                host,
+            )
+        };
+        let hosts = HashMap::<_, _>::from_iter(self.layout.local().map(name));
+        let socket = |line: &str| {
+            let mut columns = line.split_whitespace();
+            Some((*hosts.get(columns.nth(1)?)?, columns.next_back()?.parse().ok()?))
+        };
+        fs::read_to_string("/proc/net/udp").unwrap_or_default().lines().filter_map(socket).collect()
     }
 
     /// Wakes hosts with a stray datagram, so that they read the control block now. An idle host

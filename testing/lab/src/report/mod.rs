@@ -10,7 +10,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use crate::breakdown::Breakdown;
 use crate::facts::Facts;
 use crate::history::Run;
-use crate::outcome::{Attacks, Servers, Outbreak, Outcome};
+use crate::outcome::{Attacks, Outbreak, Outcome, Servers};
 
 pub fn page(facts: &Facts, outcome: &Outcome, breakdown: &Breakdown) -> String {
     let page = html! {

@@ -160,7 +160,16 @@ impl Machine {
         reply: Reply,
     ) -> Call {
         let (bytes, took_us) = (input.bytes.len(), self.now() - sent);
-        Call { host, purpose, input: input.name.clone(), bytes, took_us, reply, live: false, ran_on: false }
+        Call {
+            host,
+            purpose,
+            input: input.name.clone(),
+            bytes,
+            took_us,
+            reply,
+            live: false,
+            ran_on: false,
+        }
     }
 
     async fn post(&self, host: HostId, to: Endpoint, purpose: Purpose, input: &Input) -> Reply {

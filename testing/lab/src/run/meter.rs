@@ -105,8 +105,13 @@ impl Meter {
         machine.fleet.processes.find_sandboxes();
         sweep(machine.local(RunState::answers), |host| self.measure(host)).await;
         self.notice_deaths();
-        let [members, ordinary] =
+        let [mut members, mut ordinary] =
             [&self.members, &self.ordinary].map(|t| std::mem::take(&mut *t.lock()));
+        for (host, dropped) in machine.fleet.overflows() {
+            let was_member = machine.state.lock().ever_members.contains(&host);
+            let tally = if was_member { &mut members } else { &mut ordinary };
+            *tally.counters.entry("socket_overflows".into()).or_default() += dropped;
+        }
         let lab_kb = memory_kb(std::process::id(), Memory::Peak).unwrap_or(0);
         let (member_kb, ordinary_kb) = (members.peak_kb, ordinary.peak_kb);
         machine.record(Record::PeakMemory { member_kb, ordinary_kb, lab_kb });

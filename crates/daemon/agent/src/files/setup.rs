@@ -145,8 +145,9 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
 /// Like [`load_roster`], but uses a copy and a summary in the code cache, which the agents of a machine share.
 pub fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
     let copy = TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?;
-    let summarize =
-        |bytes: Vec<u8>| Ok(Roster::read(bytes.into()).map_or(Vec::new(), |it| it.summary().into()));
+    let summarize = |bytes: Vec<u8>| {
+        Ok(Roster::read(bytes.into()).map_or(Vec::new(), |it| it.summary().into()))
+    };
     let summary = TrustedCopy::of_part(path, code_cache, "summary", summarize).ok();
     let summary = summary.filter(|it| it.digest() == copy.digest());
     let summary = summary.map(Bytes::from_owner).unwrap_or_default();
@@ -261,6 +262,23 @@ mod roster_tests {
 
     use super::*;
     use crate::guard::tests::{OPERATOR, genesis_chain};
+
+    #[test]
+    fn a_summary_gives_the_same_fleet_and_never_outlasts_its_roster() {
+        let (folder, chain) = (tempfile::tempdir().unwrap(), genesis_chain());
+        let (path, roster) = (folder.path().join("roster"), chain.fleet().roster());
+        let load = || load_shared_roster(&path, &roster.id().to_string(), folder.path());
+        let mut bytes = roster.to_bytes();
+        fs::write(&path, &bytes).unwrap();
+        let held = [load().unwrap(), load().unwrap()];
+        let loaded = Chain::new(Arc::new(held[1].clone()), Arc::new(Ed25519));
+        assert!(loaded.committee().hosts().eq(chain.committee().hosts()));
+        let saved = fs::read(folder.path().join(format!("{}.summary", blake3::hash(&bytes))));
+        assert!(saved.unwrap().starts_with(roster.summary()));
+        *bytes.iter_mut().nth_back(50).unwrap() ^= 1;
+        fs::write(&path, &bytes).unwrap();
+        assert!(format!("{:#}", load().unwrap_err()).contains("changed after it was signed"));
+    }
 
     /// An engine that read these files would also wait for a disk that hangs.
     #[test]

@@ -13,13 +13,17 @@ use crate::limits::SOCKET_BUFFER_BYTES;
 
 /// Asks for `bytes` in each direction. Returns what was granted for receiving, and for sending.
 pub fn enlarge_buffers(socket: &impl AsFd, bytes: usize) -> io::Result<[usize; 2]> {
-    // The first form ignores the system's limit, and needs `CAP_NET_ADMIN`.
-    setsockopt(socket, sockopt::RcvBufForce, &bytes)
-        .or_else(|_| setsockopt(socket, sockopt::RcvBuf, &bytes))?;
+    ask_to_receive(socket, bytes)?;
     setsockopt(socket, sockopt::SndBufForce, &bytes)
         .or_else(|_| setsockopt(socket, sockopt::SndBuf, &bytes))?;
     // The kernel reports twice the size, because it adds as much again for its own records.
     Ok([getsockopt(socket, sockopt::RcvBuf)? / 2, getsockopt(socket, sockopt::SndBuf)? / 2])
+}
+
+pub(super) fn ask_to_receive(socket: &impl AsFd, bytes: usize) -> nix::Result<()> {
+    // The first form ignores the system's limit, and needs `CAP_NET_ADMIN`.
+    setsockopt(socket, sockopt::RcvBufForce, &bytes)
+        .or_else(|_| setsockopt(socket, sockopt::RcvBuf, &bytes))
 }
 
 /// Enlarges the buffers of one of the agent's sockets, and logs the first that gets too little.

@@ -40,8 +40,14 @@ pub struct News {
 
 impl Counts {
     pub async fn from_now(fleet: &Fleet, host: HostId, service: &str) -> Self {
-        let mut counts =
-            Self { host, service: service.into(), agent: None, stopped: 0, ran_on: 0, went_ahead: 0 };
+        let mut counts = Self {
+            host,
+            service: service.into(),
+            agent: None,
+            stopped: 0,
+            ran_on: 0,
+            went_ahead: 0,
+        };
         counts.look(fleet).await;
         counts
     }
@@ -60,7 +66,8 @@ impl Counts {
             counters.iter().filter(|it| is_wanted(it.0)).map(|it| *it.1 as u64).sum::<u64>()
         };
         let is_same = std::mem::replace(&mut self.agent, agent) == agent;
-        let has_risen = |known: &mut u64, now| std::mem::replace(known, now) * u64::from(is_same) < now;
+        let has_risen =
+            |known: &mut u64, now| std::mem::replace(known, now) * u64::from(is_same) < now;
         let ran_on = count("ran_on") + count("ran_on_at_detector");
         let stopped = ran_on + count("blocked") + count("stopped_by_detector");
         News {
