@@ -82,7 +82,7 @@ pub const ALLOWANCE_MAX: Time = Time::from_millis(400);
 /// growing while hosts wait about 20 ms for a core, and that is soon enough for a pulse to be in time.
 pub const PAUSE_PER_DELAY: u32 = 32;
 
-/// With no longer pauses than this, a host has asked every near neighbour and a member before its lease ends.
+/// With no longer pauses than this, a host has asked six near neighbours and two members before its lease ends.
 pub const PAUSE_MAX: Time = Time::from_millis(1500);
 
 // Pulses. `journal/decisions/pulse.md` has their measurements.

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use cordon_ledger::{HostId, Time};
 
 use crate::config::{
-    FIRST_GRAFT_FOR, GRAFT_FOR, GRAFT_RENEWED_WITHIN, GRAFT_WAVES, PULSE_GRACE, SLOT, WARY_FOR,
+    FIRST_GRAFT_FOR, GRAFT_FOR, GRAFT_RENEWED_WITHIN, GRAFT_WAVES, PAUSE_MAX, PULSE_GRACE, SLOT,
+    WARY_FOR,
 };
 use crate::message::Message;
 use crate::output::Output;
@@ -80,7 +81,10 @@ impl Grafts {
 
     fn due(&self, wave: usize, pulses: &Pulses) -> Option<Time> {
         let expected = pulses.overdue_at()?.saturating_sub(PULSE_GRACE);
-        let pauses = pulses.allowance.pause() * wave as u32;
+        // The last wave would triple the copies that a starved machine handles. A poll does as well, and costs it one.
+        let pause = Some(pulses.allowance.pause());
+        let pauses =
+            pause.filter(|&it| it < PAUSE_MAX || wave + 1 < GRAFT_WAVES.len())? * wave as u32;
         Some(self.asked[wave].max(expected + Time::from_millis(GRAFT_WAVES[wave].0) + pauses))
     }
 
