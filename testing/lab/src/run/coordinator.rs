@@ -296,6 +296,7 @@ impl Coordinator {
         reporters.retain(|&host| self.state.healthy(host));
         ensure!(!reporters.is_empty(), "a backlog needs a healthy host to report it");
         let mut reporters = reporters.into_iter().cycle();
+        let mut awaited = Vec::new();
         for wave in 0..waves {
             let (first, end) = (share(backlog.entries, wave), share(backlog.entries, wave + 1));
             let numbers = (first..end).map(|entry| machine.plan.spare[step].start + entry);
@@ -304,15 +305,22 @@ impl Coordinator {
             let hosts = reporters.by_ref().take(exploits.len()).collect();
             self.announce(RunEvent::Wave { step, first, hosts });
             let signatures: Vec<_> = exploits.iter().flat_map(Exploit::signatures).collect();
-            let done = |observations: &Observations| {
-                signatures.iter().all(|it| observations.is_logged(it))
+            let rotations = share(backlog.rotations, wave)..share(backlog.rotations, wave + 1);
+            let may_overlap = backlog.hurry && wave + 1 < waves && rotations.is_empty();
+            let left_max = if may_overlap { WAVE_MAX as usize } else { 0 };
+            awaited.retain(|it| !machine.link.recorder.observations().is_logged(it));
+            awaited.extend(signatures.iter().cloned());
+            // Each wave still has a block of its own, since the next waits for one of its entries.
+            let done = |seen: &Observations| {
+                signatures.iter().any(|it| seen.is_logged(it))
+                    && awaited.iter().filter(|it| !seen.is_logged(it)).count() <= left_max
             };
             if !self.wait_until(machine.now() + WAVE_PATIENCE, done).await? {
                 bail!(
                     "a backlog is stuck after {first} entries: does the committee have a quorum?"
                 );
             }
-            for _ in share(backlog.rotations, wave)..share(backlog.rotations, wave + 1) {
+            for _ in rotations {
                 let epoch = self.state.view.epoch;
                 machine.rotate().await;
                 let seated = |observations: &Observations| observations.view.epoch > epoch;

@@ -106,6 +106,9 @@ pub struct Options {
 
 /// Returns whether every promise held.
 pub fn run(scenario: Scenario, options: &Options) -> Result<bool> {
+    // A real agent locks its program. The hosts share the lab's, which a kernel that reclaims cold pages would otherwise
+    // read again in the middle of an outbreak.
+    _ = rustix::mm::mlockall(rustix::mm::MlockAllFlags::CURRENT);
     let (machines, place) = (resolve(&options.machines)?, options.place.unwrap_or(0));
     ensure!(
         (place as usize) < machines.len().max(1),

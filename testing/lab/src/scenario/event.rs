@@ -142,13 +142,13 @@ pub struct Starve {
 #[serde(deny_unknown_fields)]
 pub struct Backlog {
     pub entries: u32,
-    /// At least this many certificates: each wave of entries waits for the one before.
+    /// At least this many certificates: each wave of entries waits for a block of the one before.
     pub certificates: Option<u32>,
     /// Rotations of the committee, spread among the waves.
     #[serde(default)]
     pub rotations: u32,
-    /// Lifts the lab's delay and loss during the backlog. At 80 ms, 10,000 certificates take half
-    /// an hour.
+    /// Lifts the lab's delay and loss during the backlog, and lets its waves overlap. At 80 ms,
+    /// 10,000 certificates take half an hour.
     #[serde(default)]
     pub hurry: bool,
 }
