@@ -1104,3 +1104,12 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | `planted.py` puts its timeouts only in requests that met no paused server, which are those that the judge counts | Made by the tester, as [the last one](testing-after-0.3.0.md) proposed after a run had failed. The judge is unchanged, and must find the same plant |
+
+| `worker_replayed_alone.py` expected no signature for a worker whose start-up checks a key, since the key would have left. It now expects a signature for a worker that checks a password, and that the live password is not in the export | Awaiting a second reader. The setting that it tested is gone |
+| `cipher_of_its_own.py` passes its descriptor to `cordon_opened` | Awaiting a second reader. The hook has that argument now |
+
+## A quicker backlog
+
+| Change | Verdict |
+|---|---|
+| `power-cut-full-log` makes its backlog with `hurry`, which now also lets up to 250 entries of earlier waves be unlogged when the next begins. The backlog took 260 s among 40,000 hosts. It has the same entries and at least as many blocks as it asks for, and the power cut is unchanged | Awaiting a second reader. Its blocks may be fewer and larger |
