@@ -39,6 +39,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The last few hosts](the-last-host.md): a host raises its priority while it checks the newest block.
 - [Hash chains in the pulse](hash-chains.md): an idle host checks hashes and not seals, and why blocks do not ride in the pulse.
 - [A late pulse on a busy machine](lateness-makes-no-work.md): late timers buy peers time, first grafts are short, and the flood has three widths.
+- [A crowded machine is only slow](crowded-machines.md): repair slows down with a host's own delay, the roster is hashed once for each machine, and the lab can starve hosts.
 - [From a certificate to the last host](certificate-to-last-host.md): the roofline, turns at full weight, and a narrow flood where the tree works.
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
 - [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.
