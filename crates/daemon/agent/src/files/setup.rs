@@ -148,7 +148,9 @@ pub fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result
     let summarize = |bytes: Vec<u8>| {
         Ok(Roster::read(bytes.into()).map_or(Vec::new(), |it| it.summary().into()))
     };
-    let summary = TrustedCopy::of_part(path, code_cache, "summary", summarize).ok();
+    // The notes beside a copy are named by its original's digest alone, so the two need different folders.
+    let summary =
+        TrustedCopy::of_part(path, &code_cache.join("summaries"), "summary", summarize).ok();
     let summary = summary.filter(|it| it.digest() == copy.digest());
     let summary = summary.map(Bytes::from_owner).unwrap_or_default();
     checked_roster(path, Roster::read_with_summary(Bytes::from_owner(copy), summary), fleet)
@@ -273,7 +275,8 @@ mod roster_tests {
         let held = [load().unwrap(), load().unwrap()];
         let loaded = Chain::new(Arc::new(held[1].clone()), Arc::new(Ed25519));
         assert!(loaded.committee().hosts().eq(chain.committee().hosts()));
-        let saved = fs::read(folder.path().join(format!("{}.summary", blake3::hash(&bytes))));
+        let saved =
+            fs::read(folder.path().join(format!("summaries/{}.summary", blake3::hash(&bytes))));
         assert!(saved.unwrap().starts_with(roster.summary()));
         *bytes.iter_mut().nth_back(50).unwrap() ^= 1;
         fs::write(&path, &bytes).unwrap();
