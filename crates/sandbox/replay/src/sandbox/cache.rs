@@ -1,8 +1,10 @@
 //! Unpacks a bundle once, for every agent that shares a cache folder.
 //!
-//! A lock on the folder keeps everyone out while one agent unpacks. Each running sandbox holds a shared lock on its
-//! copy, and only a copy that nobody has locked is ever deleted. A copy's name includes the id of this
-//! boot, because its files are not synced, and may be damaged after a loss of power.
+//! Each running sandbox holds a shared lock on its copy, and only a copy that nobody has locked is ever deleted. A copy's
+//! name includes the id of this boot, because its files are not synced, and may be damaged after a loss of power.
+//!
+//! Most starts run at a low priority, and a replay must not queue behind them. So a start from a whole copy takes no
+//! exclusive lock and writes nothing, and whoever makes a copy holds up only those who need that one.
 //!
 //! Hashing a copy takes longer than starting most programs. So a start only checks that no file has changed since the
 //! copy was last hashed. That cannot show a disk's own damage, for which [`scrub`] hashes the copy in the background.
@@ -10,7 +12,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -35,6 +37,8 @@ const CHECKED: &str = "checked";
 const CHECK_LASTS: Duration = Duration::from_secs(24 * 3600);
 /// This file has the [`Cost`] of the program's last start.
 const COST: &str = "cost";
+/// Whoever writes a copy has locked this file in it.
+const WRITING: &str = "writing";
 const URANDOM: &str = "/dev/urandom";
 const URANDOM_BYTES: u64 = 1 << 20;
 
@@ -103,10 +107,7 @@ pub fn unpack(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, E
 }
 
 pub fn discard(bundle: &Bundle, cache: &Path) -> io::Result<()> {
-    let (cache, guard) = enter(cache)?;
-    let (copy, _) = locate(&bundle.manifest.launch, &cache)?;
-    guard.lock()?;
-    remove_if_unused(&copy).and(guard.unlock())
+    remove_if_unused(&locate(&bundle.manifest.launch, &enter(cache)?)?.0)
 }
 
 /// Hashes the bundle's copy unless that was done `within` this time, and mends it. Returns whether it was whole.
@@ -116,9 +117,22 @@ pub fn scrub(bundle: &Bundle, cache: &Path, within: Duration) -> Result<bool, Er
     if was_whole { Ok(true) } else { unpack(bundle, cache, check).map(|_| false) }
 }
 
+/// Only the first start of a copy notes it.
 pub fn note_cost(bundle: &Bundle, cache: &Path, cost: Cost) -> io::Result<()> {
+    if noted_cost(bundle, cache).is_some() {
+        return Ok(());
+    }
     let bytes = postcard::to_stdvec(&cost).map_err(io::Error::other)?;
-    fs::write(locate(&bundle.manifest.launch, cache)?.0.join(COST), bytes)
+    write_note(&locate(&bundle.manifest.launch, cache)?.0.join(COST), &bytes)
+}
+
+/// Truncating a file would wait for the disk, with the file locked against everyone else.
+fn write_note(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    open_note(path)?.write_all_at(bytes, 0)
+}
+
+fn open_note(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).open(path)
 }
 
 pub fn noted_cost(bundle: &Bundle, cache: &Path) -> Option<Cost> {
@@ -136,38 +150,27 @@ fn locate(launch: &Launch, cache: &Path) -> io::Result<(PathBuf, String)> {
 
 fn unpack_in(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, Error> {
     let launch = &bundle.manifest.launch;
-    let (cache, guard) = enter(cache).map_err(Error::file(cache))?;
+    let cache = enter(cache).map_err(Error::file(cache))?;
     let (copy, boot) = locate(launch, &cache)?;
-
-    guard.lock_shared()?;
+    let lock = hold(&copy).map_err(Error::file(&copy))?;
     // The stamps come before the check, so that they miss no deletion after it.
-    let examine = || (stamp_folders(&copy, launch), is_whole(&copy, launch, check));
-    let (mut folders, mut is_usable) = examine();
-    if !is_usable {
-        guard.unlock()?;
-        guard.lock()?;
-        (folders, is_usable) = examine();
-    }
-    if !is_usable {
+    let examine = || Some(stamp_folders(&copy, launch)).filter(|_| is_whole(&copy, launch, check));
+    let write = || {
         let contents = bundle.contents.read()?;
         if blake3::hash(&contents) != launch.contents {
             return Err(Error::Bundle("its files are damaged".into()));
         }
-        sweep(&cache, &boot)
-            .and_then(|()| replace(&copy, launch, &contents))
-            .map_err(Error::file(&copy))?;
-        folders = stamp_folders(&copy, launch);
-        if !is_whole(&copy, launch, check) {
-            return Err(Error::file(&copy)(rustix::io::Errno::NOENT.into()));
-        }
-    }
-    let lock = File::open(&copy)?;
-    lock.lock_shared()?;
+        sweep(&cache, &boot);
+        replace(&copy, launch, &contents).map_err(Error::file(&copy))?;
+        examine().ok_or_else(|| Error::file(&copy)(rustix::io::Errno::NOENT.into()))
+    };
+    let folders = match examine() {
+        Some(folders) => folders,
+        None => write_once(&copy, examine, write)?,
+    };
     if !lock.metadata()?.modified()?.elapsed().is_ok_and(|age| age < USE_NOTED_EVERY) {
         lock.set_modified(SystemTime::now())?;
     }
-    // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
-    guard.unlock()?;
     Ok(Unpacked {
         root: copy.join("root"),
         jail: copy.join("jail"),
@@ -177,22 +180,61 @@ fn unpack_in(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, Er
     })
 }
 
+/// Keeps a copy's folder from being deleted, and makes it if it is missing.
+fn hold(copy: &Path) -> io::Result<File> {
+    loop {
+        if !copy.is_dir() {
+            DirBuilder::new().recursive(true).mode(0o700).create(copy)?;
+        }
+        match File::open(copy).and_then(|lock| lock.lock_shared().map(|()| lock)) {
+            Ok(lock) if is_at(&lock, copy) => return Ok(lock),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            // It has just been deleted.
+            _ => {}
+        }
+    }
+}
+
+fn is_at(folder: &File, path: &Path) -> bool {
+    folder.metadata().is_ok_and(|it| Some(it.ino()) == stamp(path).map(|it| it.0))
+}
+
+/// Calls `write`, unless someone else does so meanwhile. All who wait for one writer then go on together, where with
+/// an exclusive lock each would have to get a core in turn.
+fn write_once<T>(
+    copy: &Path,
+    examine: impl Fn() -> Option<T>,
+    write: impl FnOnce() -> Result<T, Error>,
+) -> Result<T, Error> {
+    let lock = open_note(&copy.join(WRITING)).map_err(Error::file(copy))?;
+    if lock.try_lock().is_err() {
+        lock.lock_shared().and_then(|()| lock.unlock())?;
+        if let Some(found) = examine() {
+            return Ok(found);
+        }
+        lock.lock()?;
+    }
+    let outcome = examine().map_or_else(write, Ok);
+    // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
+    lock.unlock()?;
+    outcome
+}
+
 /// The programs in the cache are run, so nobody else may be able to change them.
-fn enter(cache: &Path) -> io::Result<(PathBuf, File)> {
+fn enter(cache: &Path) -> io::Result<PathBuf> {
     // `mkdir` locks the parent even if the folder exists, so agents that share a cache would queue for it.
     if !cache.is_dir() {
         DirBuilder::new().recursive(true).mode(0o700).create(cache)?;
     }
     let cache = cache.canonicalize()?;
-    let guard = File::open(&cache)?;
-    let status = guard.metadata()?;
+    let status = cache.metadata()?;
     if status.uid() != rustix::process::geteuid().as_raw() || status.mode() & 0o002 != 0 {
         return Err(io::Error::other("another user can write to this folder"));
     }
     if cache.as_os_str().as_encoded_bytes().iter().any(|byte| b":;$".contains(byte)) {
         return Err(io::Error::other("the loader cannot use a path with `:`, `;` or `$` in it"));
     }
-    Ok((cache, guard))
+    Ok(cache)
 }
 
 pub fn inside(root: &Path, path: &str) -> PathBuf {
@@ -221,7 +263,7 @@ fn has_hash(copy: &Path, launch: &Launch, hash: &[u8], within: Duration) -> io::
         fs::metadata(&note).and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
     let stamps = hash_stamps(copy, launch)?;
     let is_known =
-        age.is_some_and(|it| it < within) && fs::read(note).is_ok_and(|it| stamps == *it);
+        age.is_some_and(|it| it < within) && fs::read(note).is_ok_and(|it| it.starts_with(stamps.as_bytes()));
     Ok(is_known || hash_and_note(copy, launch, Some(hash))? == *hash)
 }
 
@@ -239,7 +281,7 @@ fn hash_and_note(
     let (hash, note) = (hasher.finalize(), copy.join(CHECKED));
     // Without the note, the next start hashes the copy again.
     _ = match expected.is_none_or(|it| hash == *it) {
-        true => fs::write(note, stamps.as_bytes()),
+        true => write_note(&note, stamps.as_bytes()),
         false => fs::remove_file(note),
     };
     Ok(hash)
@@ -255,29 +297,35 @@ fn files(copy: &Path, launch: &Launch) -> impl Iterator<Item = PathBuf> {
     files.map(|it| it.path.as_str()).chain([URANDOM]).map(move |path| inside(&root, path))
 }
 
-fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
-    for entry in fs::read_dir(cache)? {
-        let entry = entry?;
+/// Others may be sweeping too, so a copy may vanish at any moment.
+fn sweep(cache: &Path, boot: &str) {
+    for entry in fs::read_dir(cache).into_iter().flatten().flatten() {
         let name = entry.file_name();
         let Some(name) = name.to_str().filter(|name| name.starts_with(PREFIX)) else { continue };
-        let age = entry.metadata()?.modified()?.elapsed().unwrap_or_default();
-        if !name.ends_with(boot) || age > UNUSED_MAX {
-            remove_if_unused(&entry.path())?;
+        let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+        if !name.ends_with(boot) || age.is_ok_and(|it| it.is_ok_and(|age| age > UNUSED_MAX)) {
+            _ = remove_if_unused(&entry.path());
         }
     }
-    Ok(())
 }
 
 fn remove_if_unused(copy: &Path) -> io::Result<()> {
-    if File::open(copy)?.try_lock().is_ok() { fs::remove_dir_all(copy) } else { Ok(()) }
+    let lock = File::open(copy)?;
+    if lock.try_lock().is_err() || !is_at(&lock, copy) {
+        return Ok(());
+    }
+    // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
+    fs::remove_dir_all(copy).and(lock.unlock())
 }
 
 /// Puts each file in place by a rename, so that it also mends a copy that other sandboxes are using.
 fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
     let root = copy.join("root");
+    // Without this file nobody takes the copy for whole.
+    _ = fs::remove_file(copy.join(HASH));
     let folders = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
     let write = |path: &str, mode: u32, contents: &mut dyn Read| {
-        let (draft, path) = (copy.join("draft"), inside(&root, path));
+        let (draft, path) = (copy.join("part"), inside(&root, path));
         folders(path.parent().unwrap_or(&root))?;
         _ = fs::remove_file(&draft);
         let mut file = OpenOptions::new().write(true).create_new(true).open(&draft)?;

@@ -57,3 +57,21 @@ fn deleting_the_cache_or_any_part_of_it_changes_no_verdict() {
         assert!(server.trips("exists page") && server.trips("exists /dev/urandom"), "{part}");
     }
 }
+
+/// Whoever is writing a copy, or starting from one, may have a low priority and be without a core for seconds.
+#[test]
+fn a_start_from_a_whole_copy_waits_for_no_lock_and_writes_nothing() {
+    let server = Running::shaped("epoll");
+    server.sandbox.keep(cordon_replay::Keep::Program).unwrap();
+    let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
+    let locked = [server.cache.path(), &copy.join("writing")].map(|it| fs::File::open(it).unwrap());
+    locked.iter().for_each(|it| it.lock().unwrap());
+    let notes = ["cost", "checked", "hash"].map(|it| fs::File::open(copy.join(it)).unwrap());
+    let earlier = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
+    notes.iter().for_each(|it| it.set_modified(earlier).unwrap());
+    let dates = || notes.each_ref().map(|it| it.metadata().unwrap().modified().unwrap());
+    let before = dates();
+    let other = cordon_replay::Sandbox::new(server.sandbox.bundle().clone(), server.cache.path());
+    other.keep(cordon_replay::Keep::Program).unwrap();
+    assert_eq!(dates(), before);
+}
