@@ -316,6 +316,10 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
         Message::Transfer(cordon_host::transfer::Message::WantModuleHashes(digest)),
         Message::Transfer(cordon_host::transfer::Message::ModuleHashes(digest, vec![digest; 2])),
         Message::Transfer(cordon_host::transfer::Message::ModuleExtent(digest, 1)),
+        Message::Transfer(cordon_host::transfer::Message::WantStream {
+            module: digest,
+            ticket: digest,
+        }),
         Message::Module { digest, offset: 0, bytes: Bytes::from_static(b"wasm") },
     ];
     gossip.map(Message::Gossip).into_iter().chain(rest).map(|message| (member, message)).collect()

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, Result, ensure};
-use cordon_agent::{Config, Datagram, Hooks, Wire};
+use cordon_agent::{Conditions, Config, Datagram, Hooks, Wire};
 use cordon_control_block::{Arrivals, ControlBlock, Counter};
 use cordon_ledger::{HostId, Time};
 use cordon_liars::Liar;
@@ -77,19 +77,19 @@ struct Wan {
     sent: u64,
 }
 
+/// How long a datagram takes, unless it is lost.
+fn delay(control_block: &ControlBlock, me: u32, HostId(to): HostId) -> Option<Time> {
+    let loss = control_block.loss();
+    if !control_block.reaches(me, to) || (loss > 0.0 && rand::random_bool(loss)) {
+        return None;
+    }
+    // The operator is in no datacenter.
+    Some(if to < control_block.fleet().hosts { control_block.delay(me, to) } else { Time::ZERO })
+}
+
 impl Wire for Wan {
     fn outgoing(&mut self, now: Time, datagram: Datagram) -> Option<Datagram> {
-        let (control_block, HostId(to)) = (&self.control_block, datagram.to);
-        let loss = control_block.loss();
-        if !control_block.reaches(self.me, to) || (loss > 0.0 && rand::random_bool(loss)) {
-            return None;
-        }
-        // The operator is in no datacenter.
-        let delay = if to < control_block.fleet().hosts {
-            control_block.delay(self.me, to)
-        } else {
-            Time::ZERO
-        };
+        let delay = delay(&self.control_block, self.me, datagram.to)?;
         if delay.is_zero() {
             return Some(datagram);
         }
@@ -121,5 +121,10 @@ impl Wire for Wan {
     /// A cut also drops the packets that were already in flight.
     fn admits(&mut self, HostId(from): HostId) -> bool {
         self.control_block.reaches(from, self.me)
+    }
+
+    fn conditions(&self, peer: HostId) -> Option<Conditions> {
+        let (control_block, me) = (self.control_block.clone(), self.me);
+        Some(Box::new(move || delay(&control_block, me, peer)))
     }
 }

@@ -8,6 +8,7 @@ use std::os::fd::BorrowedFd;
 use cordon_host::{Host, Protocol, Setup};
 use cordon_ledger::{HostId, LogIndex, Time};
 use cordon_link::Packet;
+pub use cordon_stream::Conditions;
 
 /// An outgoing UDP datagram, already encrypted.
 pub struct Datagram {
@@ -29,6 +30,10 @@ pub trait Wire {
     -> io::Result<(usize, SocketAddr)>;
     /// Whether a datagram that claims to come from `from` is delivered.
     fn admits(&mut self, from: HostId) -> bool;
+    /// What becomes of the datagrams of a stream with `peer`, which has a socket of its own.
+    fn conditions(&self, _peer: HostId) -> Option<Conditions> {
+        None
+    }
 }
 
 type WrapHost = Box<dyn FnOnce(Host, &Setup) -> Box<dyn Protocol>>;

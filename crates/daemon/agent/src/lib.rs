@@ -39,6 +39,7 @@
 //! - **Workers** do whatever may block: replays for peers, compiling, and writing
 //!   other files. They come from a pool, and end when they have been idle for a moment.
 //! - During a catch-up one thread checks pages of blocks, at a lower priority. Short-lived threads resolve DNS names.
+//! - Each **stream** of a build, in or out, has a thread and a socket for as long as it lasts.
 //! - A **metrics thread** serves the TCP port for Prometheus, if one is configured.
 //!
 //! Other threads reach the engine only by posting an `EngineEvent` to its queue.
@@ -84,7 +85,7 @@ pub use files::replace::replace_file;
 pub use files::{formats, peers, setup};
 pub use guard::programs::chunk_of;
 pub use guard::retired_sites::{RetiredSites, retired_name};
-pub use hooks::{Datagram, Hooks, Wire};
+pub use hooks::{Conditions, Datagram, Hooks, Wire};
 pub use join::{OwnRecord, catch_up};
 pub use net::buffers::enlarge_buffers;
 pub use net::sockets::in_family_of;

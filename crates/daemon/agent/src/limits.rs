@@ -408,6 +408,30 @@ pub const LATEST_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Counts of events are copied to such a file this long after they rise, when most outbreaks are over.
 pub const LATEST_TALLIES_DELAY: Duration = Duration::from_millis(300);
 
+// Streaming builds.
+
+/// A host streams to this many members and nominees at once, and to as many other hosts. Each takes a thread.
+pub const STREAMS_OUT_MAX: usize = 4;
+pub const STREAMS_TO_ONE_PEER_MAX: usize = 2;
+
+/// It streams one build to one peer this often within this time. Once it counts this many such pairs, it refuses ordinary hosts.
+pub const STREAM_REPEATS_MAX: u32 = 3;
+pub const STREAM_COUNTS_KEPT: Duration = Duration::from_secs(600);
+pub const STREAM_COUNTS_MAX: usize = 1024;
+
+/// It receives this many at once, which leaves room for those that are being taken over.
+pub const STREAMS_IN_MAX: usize = 12;
+
+/// A holder may dial within this time. With this many tickets out, the oldest is dropped.
+pub const TICKET_LASTS: Duration = Duration::from_secs(3);
+pub const TICKETS_MAX: usize = 32;
+
+/// A stream tells the engine this often how far it has come.
+pub const STREAM_PROGRESS_EVERY: Duration = Duration::from_millis(50);
+
+/// The part of a build that has arrived waits this long for another stream.
+pub const ARRIVAL_KEPT: Duration = Duration::from_secs(300);
+
 // Keeping sandboxes warm.
 
 /// The memory and the process ids for an ordinary host's warm sandboxes, unless `agent.toml` sets others. Five

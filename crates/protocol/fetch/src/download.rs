@@ -59,6 +59,11 @@ impl Download {
         self.chunks.get(&number)
     }
 
+    /// The chunks before the first that is missing.
+    pub fn first_chunks(&self) -> Vec<Bytes> {
+        self.chunks.range(..self.extent).map(|it| it.1.clone()).collect()
+    }
+
     pub fn on_hashes(&mut self, now: Time, from: HostId, hashes: Vec<Digest>) {
         if self.hashes.is_empty() && self.module.has_chunk_hashes(&hashes) {
             self.hashes = hashes;

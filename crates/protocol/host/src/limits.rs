@@ -157,7 +157,7 @@ pub const MODULE_CREDIT_PER_CHUNK: Time = Time::from_millis(64);
 pub const MODULE_EXTENT_EVERY: u32 = 32;
 /// They go by that for this long, in case the next such message is lost.
 pub const MODULE_EXTENT_LASTS: Time = Time::from_secs(1);
-/// A host fetches this many modules at once, each with up to 1 MB in flight. They are in memory until they are whole.
+/// A host fetches this many modules at once. One that no holder streams is in memory until it is whole.
 pub const MODULE_DOWNLOADS_MAX: usize = 4;
 /// A larger module than this counts as several.
 pub const MODULE_BYTES_PER_DOWNLOAD: u32 = 64 << 20;
@@ -167,6 +167,15 @@ pub const MODULE_HEAD_DOWNLOADS_MAX: usize = 16;
 pub const MODULE_HEAD_WAIT: Time = Time::from_secs(30);
 /// A download that has had no chunk for this long does not count among those.
 pub const MODULE_STALLED_AFTER: Time = Time::from_secs(2);
+/// A module is streamed if it lacks more chunks than this. Fewer come sooner than a handshake would end.
+pub const STREAMED_CHUNKS_MIN: u32 = 8;
+/// A holder answers within this time and a round trip.
+pub const STREAM_ANSWER_MARGIN: Time = Time::from_millis(100);
+/// A stream is trusted for about this long, and each chunk adds this much. Under 4 MB/s, other holders are tried.
+pub const STREAM_GRACE: Time = Time::from_secs(1);
+pub const STREAM_CREDIT_PER_CHUNK: Time = Time::from_millis(8);
+/// A holder whose stream has failed, or has been taken over, is not asked for another for this long.
+pub const STREAM_HOLDER_RESTS: Time = Time::from_secs(10);
 /// How many of a service's witnesses a host asks for its modules, unless every host is one.
 pub const MODULE_WITNESSES_ASKED: usize = 8;
 /// How long a member tries to fetch a module that is only proposed, and may never be enrolled, after its last chunk.

@@ -15,6 +15,7 @@ mod error;
 pub mod evidence;
 mod harness;
 mod minimise;
+mod pieces;
 mod record;
 mod rehearsal;
 mod sandbox;
@@ -26,6 +27,7 @@ pub use cordon_compiler::sources_digest;
 pub use error::Error;
 pub use harness::{FIXED_DATE, Harness};
 pub use minimise::{Clients, last_client, minimise};
+pub use pieces::{PIECE_LIST_BYTES_MAX, Piece, pieces};
 pub use record::{Recorded, record};
 pub use sandbox::{
     AnyServer, Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, Sandbox, Unknown,

@@ -226,6 +226,10 @@ pub const COMMAND_LIFETIME_MAX: Duration = TOKEN_LIFETIME_MAX;
 /// How often a command is made again because another operator's came first.
 pub const COMMAND_ATTEMPTS_MAX: usize = 64;
 
+/// An enrolment streams its module to this many members at first, and to one more after each such time.
+pub const FIRST_STREAMS: usize = 4;
+pub const FURTHER_STREAM_EVERY: Duration = Duration::from_millis(500);
+
 /// As [`COMMAND_TIMEOUT`], for an enrolment, whose module the members fetch and compile first.
 pub const ENROL_TIMEOUT: Duration = Duration::from_secs(180);
 

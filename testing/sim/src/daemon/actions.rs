@@ -92,6 +92,8 @@ impl World {
             }
             // A simulated host has no servers to arm.
             Action::LoadHead { .. } => {}
+            // Simulated holders answer only requests for chunks, as those of 0.3.0 do.
+            Action::Stream(_) => {}
             Action::UnloadModule(digest) => drop(self.machines[at].programs.loaded.remove(&digest)),
             Action::Reply(request_id, reply) => {
                 note!(self, "h{host} answers {reply:?} for bug {}", request_id.0 as u32);

@@ -37,6 +37,10 @@ impl Engine {
             return;
         }
         self.state.builds.sweep_at = now + OLD_MODULES_SWEPT_EVERY;
+        let abandoned = self.agent.programs.arrivals.sweep();
+        if !abandoned.is_empty() {
+            self.agent.workers.spawn(move || drop(abandoned));
+        }
         let Some(keep) = host.modules_to_keep() else { return };
         let (old, folder) =
             (self.state.builds.old_modules.clone(), self.agent.config.data.join("modules"));

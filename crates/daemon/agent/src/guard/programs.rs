@@ -16,12 +16,14 @@ use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, ch
 use cordon_native::BugName;
 use cordon_replay::Bundle;
 use cordon_sandbox::{Elsewhere, Program};
+use cordon_stream::{BuildFile, Source};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::files::config::Config;
 use crate::files::hashed;
 use crate::files::replace::{create, replace_file};
 use crate::files::setup::module_path;
+use crate::guard::arrivals::{Arrival, Arrivals};
 use crate::guard::retired_sites::RetiredSites;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
@@ -43,6 +45,7 @@ pub(crate) struct Programs {
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
     /// The hashes of the chunks of each module that a peer has asked about.
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
+    pub arrivals: Arrivals,
     lifts: Option<Lifts>,
 }
 
@@ -59,6 +62,7 @@ impl Programs {
             heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            arrivals: Arrivals::default(),
             lifts: Some(lifts),
         };
         let has_signatures = |id| chain.services().sharing(id).any(|it| !it.1.ordered.is_empty());
@@ -134,6 +138,17 @@ impl Programs {
     /// enrolling the module, and adds a check of its tolerated faults. That vote promises that peers
     /// can fetch the module, so it must then be on the disk too, and synced.
     pub fn load(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
+        // Peers are served from the streamed file until it is loaded.
+        let streamed = self.arrivals.get(module.digest).filter(|it| it.file.is_whole());
+        let outcome = streamed
+            .map_or(Ok(()), |it| self.put_in_place(module.digest, |path| it.link(path)))
+            .context("cannot save it")
+            .and_then(|()| self.load_saved_or(module, fetched, vet));
+        self.arrivals.remove(module.digest);
+        outcome
+    }
+
+    fn load_saved_or(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
         if let Some(bytes) = fetched
             && let Err(error) = self.save(module.digest, &bytes)
         {
@@ -158,15 +173,25 @@ impl Programs {
         outcome
     }
 
-    /// Every host syncs its modules, since it may be on a later committee.
     fn save(&self, digest: Digest, bytes: &[u8]) -> io::Result<()> {
+        self.put_in_place(digest, |path| {
+            let mut file = create(path, true)?;
+            file.write_all(bytes)?;
+            file.sync_all()
+        })
+    }
+
+    /// `make` must sync the file. Every host syncs its modules, since it may be on a later committee.
+    fn put_in_place(
+        &self,
+        digest: Digest,
+        make: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
         fs::create_dir_all(&self.folders[0])?;
         let path = module_path(&self.folders[0], digest);
         let partial = path.with_added_extension("part");
         let write = || {
-            let mut file = create(&partial, true)?;
-            file.write_all(bytes)?;
-            file.sync_all()?;
+            make(&partial)?;
             fs::rename(&partial, &path)?;
             sync_with_folders(&path)
         };
@@ -298,7 +323,36 @@ impl Programs {
 
     /// Answers a peer's request for part of a module.
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
-        chunk_of(&self.file(digest)?, digest, offset)
+        let Some(arrival) = self.arrivals.get(digest) else {
+            return chunk_of(&self.file(digest)?, digest, offset);
+        };
+        let end = offset.saturating_add(CHUNK_BYTES as u32).min(arrival.file.bytes());
+        let bytes = arrival.file.read(offset.min(end)..end).ok()??;
+        Some(Message::Module { digest, offset, bytes })
+    }
+
+    pub fn begin_arrival(&self, module: &Module) -> io::Result<Arc<Arrival>> {
+        self.arrivals.open(&self.folders[0], module)
+    }
+
+    /// The engine may call this, since it does not use the disk.
+    pub fn can_stream(&self, digest: Digest) -> bool {
+        self.arrivals.get(digest).is_some_and(|it| it.file.has_tail()) || self.get(digest).is_some()
+    }
+
+    pub fn stream_source(&self, digest: Digest) -> io::Result<Arc<Arrival>> {
+        let whole = || {
+            let file = BuildFile::whole(self.file(digest).ok_or(io::ErrorKind::NotFound)?)?;
+            Ok(Arrival { file, doubts_pieces: false.into() }.into())
+        };
+        self.arrivals.get(digest).map_or_else(whole, Ok)
+    }
+
+    /// The files of the loaded modules, with those of this service first.
+    pub fn files_like(&self, service: &str) -> impl Iterator<Item = File> {
+        let mut all = self.all();
+        all.sort_by_key(|it| it.1.is_retired() || it.1.name() != service);
+        all.into_iter().filter_map(|it| self.file(it.0))
     }
 
     /// Answers a peer's request for the hashes of a module's chunks.
@@ -366,6 +420,7 @@ mod tests {
             heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            arrivals: Arrivals::default(),
             lifts: None,
         }
     }
@@ -474,6 +529,7 @@ mod tests {
             heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            arrivals: Arrivals::default(),
             lifts: None,
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
@@ -507,6 +563,7 @@ mod tests {
             heads: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            arrivals: Arrivals::default(),
             lifts: None,
         };
         let [retired, live] = builds.each_ref().map(|(_, module)| {

@@ -51,6 +51,15 @@ impl Traffic {
         self.bytes_received.inc_by(bytes as u64);
     }
 
+    /// A stream counts only the bytes of its build.
+    pub fn on_streamed_out(&self, bytes: usize) {
+        self.bytes_sent.inc_by(bytes as u64);
+    }
+
+    pub fn on_streamed_in(&self, bytes: usize) {
+        self.bytes_received.inc_by(bytes as u64);
+    }
+
     pub fn on_dropped(&self, why: impl ToString) {
         self.dropped.get_or_create(&[("reason", why.to_string())]).inc();
     }

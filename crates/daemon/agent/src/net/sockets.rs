@@ -241,16 +241,29 @@ impl Sockets {
         address: SocketAddr,
         peer: Option<SocketAddr>,
     ) -> io::Result<()> {
-        let share = |all: &[PolledSocket], shared| {
-            all.iter().try_for_each(|polled| set_socket_reuseport(&polled.socket, shared))
-        };
-        share(&self.all, true)?;
-        let outcome = open(address, true).and_then(|socket| {
-            peer.map_or(Ok(()), |peer| socket.connect(peer))?;
-            self.add(socket, peer)
-        });
-        share(&self.all, false)?;
+        let socket = self.open_on_same_port(address, peer)?;
+        set_socket_reuseport(&socket, false)?;
+        self.add(socket, peer)
+    }
+
+    /// The result keeps the option. That lets nobody in, since a new socket needs it on all that have the port.
+    pub fn open_on_same_port(
+        &self,
+        address: SocketAddr,
+        peer: Option<SocketAddr>,
+    ) -> io::Result<UdpSocket> {
+        let share =
+            |shared| self.all.iter().try_for_each(|it| set_socket_reuseport(&it.socket, shared));
+        share(true)?;
+        let outcome = open(address, true)
+            .and_then(|socket| peer.map_or(Ok(()), |it| socket.connect(it)).map(|()| socket));
+        share(false)?;
         outcome
+    }
+
+    /// The address from which datagrams are sent.
+    pub fn own_address(&self) -> SocketAddr {
+        self.source.map_or(self.bound, |it| (it, self.bound.port()).into())
     }
 
     fn add(&mut self, mut socket: UdpSocket, peer: Option<SocketAddr>) -> io::Result<()> {

@@ -76,6 +76,11 @@ impl Host {
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
             Input::Damaged(digest) => self.storage.modules.on_damaged(cx, digest, &mut out.actions),
+            Input::Streamed { digest, holder, extent } => {
+                let (modules, neighbours) =
+                    (&mut self.storage.modules, &self.gossip.overlay().neighbours);
+                modules.on_streamed(cx, digest, (holder, extent), neighbours, &mut out.actions)
+            }
             Input::Head(digest) => self.storage.modules.on_head(digest),
             Input::Used(service) => self.storage.modules.on_used(cx, &service),
             Input::Module { digest, loaded } => {

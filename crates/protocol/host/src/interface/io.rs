@@ -41,6 +41,15 @@ pub enum Need {
     Own,
 }
 
+#[derive(Debug)]
+pub struct WantedStream {
+    pub module: Module,
+    pub holder: HostId,
+    /// The hashes of the module's chunks, and the chunks that have come so far. All have been checked.
+    pub hashes: Vec<Digest>,
+    pub first_chunks: Vec<Bytes>,
+}
+
 /// Something that has happened, which the shell tells the host.
 #[derive(Debug)]
 pub enum Input {
@@ -103,6 +112,13 @@ pub enum Input {
     Module {
         digest: Digest,
         loaded: bool,
+    },
+    /// Answers [`Action::Stream`], as often as the stream makes progress. The shell has this many chunks of the module,
+    /// from the first on. `extent` is `None` if the stream has failed.
+    Streamed {
+        digest: Digest,
+        holder: HostId,
+        extent: Option<u32>,
     },
     /// The file of a loaded module has been found to be damaged.
     Damaged(Digest),
@@ -203,6 +219,8 @@ pub enum Action {
         module: Module,
         chunks: Vec<Bytes>,
     },
+    /// Ask a holder to stream a module to the disk, where [`Action::LoadModule`] will find it. Nothing need come of this.
+    Stream(WantedStream),
     /// Unload this module, at once. No load of it is under way.
     UnloadModule(Digest),
     Reply(RequestId, Reply),

@@ -28,7 +28,7 @@ pub use candidates::Candidates;
 pub use checkpoint::{KeptCheckpoint, Prune};
 pub use copies::{Copies, Rivals, Testimony};
 pub(crate) use copies::{CopyId, Kept};
-pub use io::{Action, Input, Job, Need, Query, Reply, RequestId};
+pub use io::{Action, Input, Job, Need, Query, Reply, RequestId, WantedStream};
 pub use lag::{LagMeter, QueueMeter};
 pub use last_vote::LastVote;
 pub use lease::{Lease, NotReady, Standing};

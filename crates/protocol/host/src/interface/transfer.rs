@@ -31,6 +31,11 @@ pub enum Message {
     ModuleHashes(Digest, Vec<Digest>),
     /// A host that is fetching this module tells its neighbours that it has this many chunks, from the first on.
     ModuleExtent(Digest, u32),
+    /// Asks a holder of this module to dial the sender, and to stream the module to it. Only the two shells see this.
+    WantStream {
+        module: Digest,
+        ticket: Digest,
+    },
 }
 
 impl Message {

@@ -13,7 +13,7 @@ use super::tree::{Packed, Tree, absolute, is_same_file};
 use super::{elf, harness, keys};
 use crate::bundle::{
     AS_ROOT, Additions, BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch,
-    Manifest, REPLAY_LIBRARY, SYSTEM_FOLDERS, Transport, WORKER, compress,
+    Manifest, REPLAY_LIBRARY, SYSTEM_FOLDERS, Transport, WORKER,
 };
 use crate::comparing::CHECKED_LIBRARIES;
 use crate::{Error, SiteTable};
@@ -241,12 +241,12 @@ fn add_libraries(
 }
 
 fn concatenate(folder: &Path, entries: &mut BTreeMap<String, Packed>) -> Result<Vec<u8>, Error> {
-    let mut plain = Vec::new();
+    let mut files = Vec::new();
     for bytes in entries.values_mut().filter_map(|it| it.bytes.as_mut()) {
         elf::forget_library_folders(bytes);
-        plain.extend_from_slice(bytes);
+        files.push(&bytes[..]);
     }
-    let contents = compress(plain.as_slice())?;
+    let contents = crate::pieces::pack(&files)?;
     if contents.len() <= BUNDLE_BYTES_MAX {
         return Ok(contents);
     }

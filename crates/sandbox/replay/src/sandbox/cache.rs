@@ -262,8 +262,8 @@ fn has_hash(copy: &Path, launch: &Launch, hash: &[u8], within: Duration) -> io::
     let age =
         fs::metadata(&note).and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
     let stamps = hash_stamps(copy, launch)?;
-    let is_known =
-        age.is_some_and(|it| it < within) && fs::read(note).is_ok_and(|it| it.starts_with(stamps.as_bytes()));
+    let is_known = age.is_some_and(|it| it < within)
+        && fs::read(note).is_ok_and(|it| it.starts_with(stamps.as_bytes()));
     Ok(is_known || hash_and_note(copy, launch, Some(hash))? == *hash)
 }
 

@@ -20,6 +20,7 @@ pub mod names;
 pub mod originals;
 pub mod peer;
 pub mod retries;
+pub(crate) mod serving;
 pub mod session;
 pub mod survey;
 pub mod unordered;

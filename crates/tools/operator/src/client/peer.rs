@@ -38,12 +38,15 @@ impl Socket {
 
     /// Binds any free port from which the address `theirs` can be reached.
     pub fn towards(theirs: SocketAddr) -> Result<Self> {
-        let local: SocketAddr = match theirs {
+        Self::bind(Self::any_port_towards(theirs)).context("cannot open a UDP socket")
+    }
+
+    pub fn any_port_towards(theirs: SocketAddr) -> SocketAddr {
+        match theirs {
             SocketAddr::V4(_) if theirs.ip().is_loopback() => (Ipv4Addr::LOCALHOST, 0).into(),
             SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
             SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-        };
-        Self::bind(local).context("cannot open a UDP socket")
+        }
     }
 
     /// An error is ignored like any other loss of a datagram, since every caller asks again.

@@ -11,15 +11,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use cordon_host::{CHUNK_BYTES, Message, transfer};
-use cordon_ledger::{
-    BuildId, Command, Digest, Entry, HostId, LogIndex, Rejection, SignedCommand, Subject,
-    chunk_hashes,
-};
+use cordon_host::Message;
+use cordon_ledger::{BuildId, Command, Digest, Entry, LogIndex, Rejection, SignedCommand, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::client::catch_up::Reached;
 use crate::client::history::History;
+use crate::client::serving::ModuleServer;
 use crate::client::session::Session;
 use crate::client::versions::ensure_hosts_read;
 use crate::commands::approvers::{Approvers, names};
@@ -285,6 +283,7 @@ fn submit_sealed(
 ) -> Result<Option<LogIndex>> {
     let (entry, id) = (Entry::Command(Box::new(signed.clone())), CommandId::of(signed));
     let (deadline, mut resend) = (Instant::now() + lifetime + limits::EXPIRY_SLACK, Instant::now());
+    let mut server = ModuleServer::new(module.clone());
     while session.chain().serial() < signed.serial {
         if Instant::now() >= deadline {
             let is_current = session.catch_up() == Reached::Quorum;
@@ -297,27 +296,12 @@ fn submit_sealed(
             session.send(session.members(), Message::Submit(entry.clone()));
             resend = Instant::now() + session.reply_timeout();
         }
-        session
-            .poll_log_with(|session, from, message| serve_module(session, from, &message, module));
+        session.poll_log_with(|session, from, message| server.on_message(session, from, &message));
     }
     session.save_peers();
     let entry = id.entry(session);
     session.own_entries.extend(entry);
     Ok(entry)
-}
-
-/// Answers a member's request for a chunk of the module that is being enrolled, or for their hashes.
-fn serve_module(session: &mut Session, to: HostId, message: &Message, module: &Bytes) {
-    if let Message::Transfer(transfer::Message::WantModuleHashes(digest)) = *message {
-        session.send([to], transfer::Message::ModuleHashes(digest, chunk_hashes(module)).into());
-    }
-    if let Message::WantModule { digest, offset } = *message
-        && (offset as usize) < module.len()
-    {
-        let start = offset as usize;
-        let bytes = module.slice(start..module.len().min(start + CHUNK_BYTES));
-        session.send([to], Message::Module { digest, offset, bytes });
-    }
 }
 
 /// Has a new committee drawn, and returns once the draw is saved. The handover follows later, when

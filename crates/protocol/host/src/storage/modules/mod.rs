@@ -9,6 +9,7 @@
 
 mod needs;
 mod relay;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -82,7 +83,7 @@ enum Stage {
     /// The shell is looking for the module on the disk.
     Looking,
     Fetching,
-    /// The shell is loading the bytes that were fetched.
+    /// The shell is loading what was fetched.
     Fetched,
 }
 
@@ -261,13 +262,19 @@ impl Modules {
             },
         );
         if !self.loading.contains_key(&digest) {
-            self.load(digest, None, out);
+            self.load(digest, Stage::Looking, None, out);
         }
     }
 
-    fn load(&mut self, digest: Digest, fetched: Option<Bytes>, out: &mut Vec<Action>) {
+    fn load(
+        &mut self,
+        digest: Digest,
+        stage: Stage,
+        fetched: Option<Bytes>,
+        out: &mut Vec<Action>,
+    ) {
         let Some(wanted) = self.wanted.get_mut(&digest) else { return };
-        wanted.stage = if fetched.is_some() { Stage::Fetched } else { Stage::Looking };
+        wanted.stage = stage;
         let (module, vet) = (wanted.module.clone(), wanted.proposed.is_some());
         self.loading.insert(digest, vet);
         out.push(Action::LoadModule { module, fetched, vet });
@@ -296,7 +303,7 @@ impl Modules {
         }
         self.loaded.insert(digest, vetted);
         if needs_vetting && !vetted {
-            self.load(digest, None, out);
+            self.load(digest, Stage::Looking, None, out);
         } else {
             self.wanted.remove(&digest);
         }
@@ -327,9 +334,13 @@ impl Modules {
         let (Query::ModuleHashes(digest) | Query::Module { digest, .. }) = *query else {
             return None;
         };
-        let download =
-            &self.wanted.get(&digest)?.relay.as_ref().filter(|_| !self.has(digest))?.download;
+        let relay = self.wanted.get(&digest)?.relay.as_ref().filter(|_| !self.has(digest))?;
+        let download = &relay.download;
         let part = match *query {
+            // The shell has that one on its disk.
+            Query::Module { offset, .. } if offset / (CHUNK_BYTES as u32) < relay.streamed() => {
+                return None;
+            }
             Query::Module { offset, .. } => {
                 let number = offset / CHUNK_BYTES as u32;
                 let offset = number * CHUNK_BYTES as u32;
@@ -346,7 +357,7 @@ impl Modules {
         // A copy that would not load here is on the disk all the same.
         let may_be_stored = self.wanted[&digest].failures > 0;
         part.or((!may_be_stored)
-            .then(|| transfer::Message::ModuleExtent(digest, download.extent()).into()))
+            .then(|| transfer::Message::ModuleExtent(digest, relay.extent()).into()))
     }
 
     pub fn on_extent(
@@ -380,7 +391,21 @@ impl Modules {
             self.fetching(digest).and_then(|it| it.on_chunk(cx, from, chunk, neighbours, out))
         {
             self.wanted.entry(digest).and_modify(|it| it.show_head(&self.needs, out));
-            self.load(digest, Some(whole), out);
+            self.load(digest, Stage::Fetched, Some(whole), out);
+            self.running = None;
+        }
+    }
+
+    pub fn on_streamed(
+        &mut self,
+        cx: Context,
+        digest: Digest,
+        progress: (HostId, Option<u32>),
+        neighbours: &[HostId],
+        out: &mut Vec<Action>,
+    ) {
+        if self.fetching(digest).is_some_and(|it| it.on_streamed(cx, progress, neighbours, out)) {
+            self.load(digest, Stage::Fetched, None, out);
             self.running = None;
         }
     }
@@ -402,9 +427,13 @@ impl Modules {
         let running = self.choose_downloads(cx.now);
         for digest in &running {
             let Some(wanted) = self.wanted.get_mut(digest) else { continue };
-            let is_urgent = wanted.turn(&self.needs) != Some(Turn::Head);
+            let turn = wanted.turn(&self.needs);
             let Some(relay) = &mut wanted.relay else { continue };
-            relay.is_urgent = is_urgent;
+            relay.is_urgent = turn != Some(Turn::Head);
+            // A head is read from chunks. So is a module that has failed, since that works without a disk.
+            relay.allow_streams(
+                !matches!(turn, Some(Turn::OwnHead | Turn::Head)) && wanted.failures == 0,
+            );
             relay.on_tick(cx, wanted.proposed.map(|(host, _)| host), neighbours, rng, out);
             wanted.show_head(&self.needs, out);
         }

@@ -3,6 +3,8 @@
 //! Only the members have a new module at first. A few hosts turn to them, and tell their neighbours how far they have
 //! come. The module then streams through the fleet, so its time is that of one copy and not of one for each hop.
 //!
+//! The host asks for chunks only until it has found a holder that [streams](super::streams) it the rest.
+//!
 //! If only some hosts witness for the module's service, few neighbours have it. The host then asks its nearest witnesses too.
 
 use std::collections::BTreeMap;
@@ -14,10 +16,12 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use crate::interface::{Action, Message, transfer};
+use super::streams::Streams;
+use crate::interface::{Action, Message, WantedStream, transfer};
 use crate::limits::{
     MODULE_CREDIT_PER_CHUNK, MODULE_EXTENT_EVERY, MODULE_EXTENT_LASTS, MODULE_FLEET_BYTES_PER_US,
     MODULE_HEAD_WAIT, MODULE_STALLED_AFTER, MODULE_WAIT_MAX, MODULE_WITNESSES_ASKED,
+    STREAMED_CHUNKS_MIN,
 };
 
 pub(super) struct Relay {
@@ -41,6 +45,8 @@ pub(super) struct Relay {
     further_sources: Vec<HostId>,
     /// How many chunks the shell has been shown.
     shown: u32,
+    streams: Streams,
+    may_stream: bool,
 }
 
 impl Relay {
@@ -65,11 +71,29 @@ impl Relay {
             witnesses,
             further_sources,
             shown: 0,
+            streams: Streams::new(cx.chain.fleet().genesis().round_trip),
+            may_stream: false,
         }
     }
 
     pub fn asks(&self, host: HostId) -> bool {
         self.further_sources.contains(&host)
+    }
+
+    /// How many chunks streams have brought.
+    pub fn streamed(&self) -> u32 {
+        self.streams.extent
+    }
+
+    /// How many chunks this host has, from the first on.
+    pub fn extent(&self) -> u32 {
+        self.download.extent().max(self.streamed())
+    }
+
+    pub fn allow_streams(&mut self, may_stream: bool) {
+        if std::mem::replace(&mut self.may_stream, may_stream) != may_stream {
+            self.due = Time::ZERO;
+        }
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -83,7 +107,7 @@ impl Relay {
         let enough = self.shown + self.shown.clamp(1, MODULE_EXTENT_EVERY);
         (extent > self.shown && extent >= enough.min(self.download.module().chunks())).then(|| {
             self.shown = extent;
-            (0..extent).filter_map(|number| self.download.chunk(number).cloned()).collect()
+            self.download.first_chunks()
         })
     }
 
@@ -116,11 +140,64 @@ impl Relay {
         if !self.download.on_chunk(cx.now, from, offset, bytes) {
             return None;
         }
-        self.progressed = Some(cx.now);
-        if let Some(at) = self.members_from.as_mut().filter(|_| !cx.chain.committee().has(from)) {
-            *at = (cx.now.max(*at) + MODULE_CREDIT_PER_CHUNK).min(cx.now + MODULE_WAIT_MAX);
+        self.on_progress(cx, from, 1, neighbours, out);
+        self.ask_for_stream(cx.now, from, out);
+        self.download.assemble()
+    }
+
+    fn ask_for_stream(&mut self, now: Time, holder: HostId, out: &mut Vec<Action>) {
+        let (module, extent) = (self.download.module(), self.extent());
+        // One that has no more than this host may be getting its own stream from here.
+        let is_ahead = self.extents.get(&holder).is_none_or(|it| it.0 > extent);
+        if let Some(hashes) = self.download.hashes()
+            && self.may_stream
+            && is_ahead
+            && module.chunks() - extent > STREAMED_CHUNKS_MIN
+            && self.streams.ask(now, holder)
+        {
+            let (module, hashes) = (module.clone(), hashes.into());
+            let first_chunks = self.download.first_chunks();
+            out.push(Action::Stream(WantedStream { module, holder, hashes, first_chunks }));
         }
-        let (module, extent) = (self.download.module(), self.download.extent());
+    }
+
+    /// Returns whether the shell has all of the module.
+    pub fn on_streamed(
+        &mut self,
+        cx: Context,
+        (holder, extent): (HostId, Option<u32>),
+        neighbours: &[HostId],
+        out: &mut Vec<Action>,
+    ) -> bool {
+        self.due = cx.now;
+        let Some(extent) = extent else {
+            if self.streams.holder() == Some(holder) {
+                self.streams.end(cx.now);
+            }
+            return false;
+        };
+        if let new @ 1.. = self.streams.on_progress(cx.now, holder, extent) {
+            self.on_progress(cx, holder, new, neighbours, out);
+        }
+        extent == self.download.module().chunks()
+    }
+
+    fn on_progress(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        chunks: u32,
+        neighbours: &[HostId],
+        out: &mut Vec<Action>,
+    ) {
+        self.progressed = Some(cx.now);
+        // An operator streams to only a few members, so the others must not put off asking those.
+        let earns_credit = !(cx.chain.committee().has(from) || from.as_operator().is_some());
+        if let Some(at) = self.members_from.as_mut().filter(|_| earns_credit) {
+            *at =
+                (cx.now.max(*at) + MODULE_CREDIT_PER_CHUNK * chunks).min(cx.now + MODULE_WAIT_MAX);
+        }
+        let (module, extent) = (self.download.module(), self.extent());
         let step = |extent: u32| extent.div_ceil(MODULE_EXTENT_EVERY);
         if step(extent) > step(self.told) || extent == module.chunks() {
             self.told = extent;
@@ -129,7 +206,6 @@ impl Relay {
                 transfer::Message::ModuleExtent(module.digest, extent),
             ));
         }
-        self.download.assemble()
     }
 
     /// A module that is not enrolled yet comes from its `proposer`, since no neighbour has it.
@@ -145,9 +221,12 @@ impl Relay {
             return;
         }
         self.began.get_or_insert(cx.now);
+        if let Some(until) = self.streams.trusted_until(cx.now).filter(|_| self.may_stream) {
+            return self.due = until;
+        }
         let (committee, module) = (cx.chain.committee(), self.download.module());
         let members_from = *self.members_from.get_or_insert_with(|| match proposer {
-            Some(_) => cx.now + MODULE_EXTENT_LASTS,
+            Some(_) => cx.now + 2 * self.streams.patience,
             None => cx.now + wait_for_neighbours(cx, module, rng),
         });
         let members_from = members_from + MODULE_HEAD_WAIT * u32::from(!self.is_urgent);
@@ -178,6 +257,7 @@ impl Relay {
         };
         others.shuffle(rng);
         sources.extend(others);
+        sources.retain(|it| !self.may_stream || Some(it.0) != self.streams.holder());
         sources.sort_by_key(|&(_, extent)| extent == u32::MAX);
         if !self.is_urgent {
             // The whole module could otherwise arrive while one chunk of its head is late.
