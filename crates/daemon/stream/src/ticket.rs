@@ -79,7 +79,10 @@ impl Ticket {
 }
 
 /// QUIC needs this cipher in any case, and it is the quickest.
-#[expect(deprecated, reason = "it lacks post-quantum key exchange, as does the link that carries the ticket")]
+#[expect(
+    deprecated,
+    reason = "it lacks post-quantum key exchange, as does the link that carries the ticket"
+)]
 fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     provider.cipher_suites.retain(|it| it.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256);

@@ -202,6 +202,52 @@ impl Contents {
     }
 }
 
+/// Contents are read in blocks of this size, so that a large build takes little memory.
+const BLOCK_BYTES: u64 = 1 << 20;
+
+impl Contents {
+    /// Reads them, if they have this `hash`. A file could change between the check and the reading, so each block is
+    /// compared with what was checked.
+    pub fn checked(&self, hash: [u8; 32]) -> io::Result<Option<impl Read>> {
+        let (mut hasher, mut blocks) = (blake3::Hasher::new(), Vec::new());
+        while let Some(block) = Some(self.block(hasher.count())?).filter(|it| !it.is_empty()) {
+            blocks.push((hasher.count(), blake3::hash(&block)));
+            hasher.update(&block);
+        }
+        let blocks = blocks.into_iter().map(|(at, hash)| {
+            let block = Some(self.block(at)?).filter(|it| blake3::hash(it) == hash);
+            block.ok_or_else(|| io::Error::other("the build changed while it was read"))
+        });
+        Ok((hasher.finalize() == hash).then_some(Joined(Bytes::new(), blocks)))
+    }
+
+    fn block(&self, at: u64) -> io::Result<Bytes> {
+        let length = |end: u64| end.saturating_sub(at).min(BLOCK_BYTES) as usize;
+        match self {
+            Self::InMemory(bytes) => {
+                Ok(bytes.slice(at as usize..).slice(..length(bytes.len() as u64)))
+            }
+            Self::OnDisk(file, offset) => {
+                let end = file.metadata()?.len().min(BUNDLE_BYTES_MAX as u64);
+                let mut bytes = vec![0; length(end.saturating_sub(*offset))];
+                file.read_exact_at(&mut bytes, offset + at).map(|()| bytes.into())
+            }
+        }
+    }
+}
+
+/// What is left of one block, and the further ones.
+struct Joined<B>(Bytes, B);
+
+impl<B: Iterator<Item = io::Result<Bytes>>> Read for Joined<B> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.0.is_empty() {
+            self.0 = self.1.next().transpose()?.unwrap_or_default();
+        }
+        (&mut self.0).reader().read(into)
+    }
+}
+
 impl Bundle {
     /// Reads only the manifest. The files are checked when a sandbox first unpacks them.
     pub fn open(mut bytes: Bytes) -> Result<Self, Error> {
@@ -231,6 +277,19 @@ impl Bundle {
     pub fn head(whole: Bytes) -> Result<Bytes, Error> {
         let contents = Self::open(whole.clone())?.contents.read()?;
         Ok(whole.slice(..whole.len() - contents.len()))
+    }
+
+    /// Reads as far as the end of the head, or of the file if that comes first.
+    pub fn read_head(mut file: impl Read) -> io::Result<Vec<u8>> {
+        let mut head = Vec::new();
+        let mut extend = |head: &mut _, bytes| file.by_ref().take(bytes).read_to_end(head);
+        extend(&mut head, BUNDLE_FORMAT.len() as u64)?;
+        for _ in 0..3 {
+            extend(&mut head, 4)?;
+            let length = head.last_chunk().map_or(0, |it| u32::from_le_bytes(*it));
+            extend(&mut head, length.into())?;
+        }
+        Ok(head)
     }
 
     /// Like [`Bundle::open`], but the packed files stay in the file `whole`, and take no memory.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -45,7 +46,10 @@ pub(crate) struct Server {
 impl Server {
     pub fn load(module: &Path, code_cache: &Path) -> Result<Server, Error> {
         let bad = |cause| Error::BadBundle { path: module.into(), cause };
-        let head = |whole: Vec<u8>| Ok(Bundle::head(whole.into()).map_err(bad)?.into());
+        let head = |file: &mut dyn Read| {
+            let head = Bundle::read_head(file).map_err(Error::file(module))?;
+            Ok(Bundle::head(head.into()).map_err(bad)?.into())
+        };
         let whole = fs::File::open(module).map_err(Error::file(module))?;
         let copy = TrustedCopy::of_part(module, code_cache, "head", head)?;
         let (digest, cached_files) = (copy.digest(), with_note(copy.path().into()));

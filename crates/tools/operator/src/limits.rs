@@ -244,6 +244,9 @@ pub const REMOVAL_TIMEOUT: Duration = Duration::from_secs(90);
 /// A removal that has waited this long for copies says so, so that it does not seem to hang.
 pub const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(3);
 
+/// An upgrade that takes longer than this says as often how far it has come.
+pub const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+
 /// How long an upgrade, an import or a drill waits without any progress. Their total time grows
 /// with the number of hosts and signatures, so it has no limit.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(30);

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
-use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hashes};
+use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hash};
 use cordon_native::BugName;
 use cordon_replay::Bundle;
 use cordon_sandbox::{Elsewhere, Program};
@@ -359,12 +359,16 @@ impl Programs {
     pub fn hashes(&self, digest: Digest) -> Option<Message> {
         let mut known = lock_mutex(&self.hashes);
         if let Entry::Vacant(unknown) = known.entry(digest) {
-            let file = self.file(digest)?;
-            let mut bytes =
-                vec![0; file.metadata().ok()?.len().min(MODULE_BYTES_MAX.into()) as usize];
-            file.read_exact_at(&mut bytes, 0).ok()?;
-            if Digest::of_bytes(&bytes) == digest {
-                unknown.insert(chunk_hashes(&bytes));
+            let file = BuildFile::whole(self.file(digest)?).ok()?;
+            let module = Module { name: String::new(), digest, bytes: file.bytes() };
+            let hash = |(number, at): (u32, u32)| {
+                let end = at + (module.bytes - at).min(CHUNK_BYTES as u32);
+                Some(chunk_hash(number, &file.read(at..end).ok()??))
+            };
+            let starts = (0..module.bytes.min(MODULE_BYTES_MAX)).step_by(CHUNK_BYTES);
+            let hashes: Vec<_> = (0..).zip(starts).map(hash).collect::<Option<_>>()?;
+            if module.has_chunk_hashes(&hashes) {
+                unknown.insert(hashes);
             }
         }
         Some(transfer::Message::ModuleHashes(digest, known.get(&digest)?.clone()).into())

@@ -16,7 +16,7 @@ pub fn chunk_hashes(file: &[u8]) -> Vec<Digest> {
 }
 
 /// `chunk` must be neither empty nor longer than a chunk.
-fn chunk_hash(number: u32, chunk: &[u8]) -> Digest {
+pub fn chunk_hash(number: u32, chunk: &[u8]) -> Digest {
     let offset = u64::from(number) * MODULE_CHUNK_BYTES as u64;
     Digest(blake3::Hasher::new().set_input_offset(offset).update(chunk).finalize_non_root())
 }

@@ -156,12 +156,10 @@ fn unpack_in(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, Er
     // The stamps come before the check, so that they miss no deletion after it.
     let examine = || Some(stamp_folders(&copy, launch)).filter(|_| is_whole(&copy, launch, check));
     let write = || {
-        let contents = bundle.contents.read()?;
-        if blake3::hash(&contents) != launch.contents {
-            return Err(Error::Bundle("its files are damaged".into()));
-        }
+        let contents = bundle.contents.checked(launch.contents)?;
+        let contents = contents.ok_or_else(|| Error::Bundle("its files are damaged".into()))?;
         sweep(&cache, &boot);
-        replace(&copy, launch, &contents).map_err(Error::file(&copy))?;
+        replace(&copy, launch, contents).map_err(Error::file(&copy))?;
         examine().ok_or_else(|| Error::file(&copy)(rustix::io::Errno::NOENT.into()))
     };
     let folders = match examine() {
@@ -319,7 +317,7 @@ fn remove_if_unused(copy: &Path) -> io::Result<()> {
 }
 
 /// Puts each file in place by a rename, so that it also mends a copy that other sandboxes are using.
-fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
+fn replace(copy: &Path, launch: &Launch, contents: impl Read) -> io::Result<()> {
     let root = copy.join("root");
     // Without this file nobody takes the copy for whole.
     _ = fs::remove_file(copy.join(HASH));
@@ -341,7 +339,7 @@ fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
     };
     let mut random = blake3::Hasher::new_derive_key("cordon sandbox urandom 1").finalize_xof();
     write(URANDOM, 0o600, &mut (&mut random).take(URANDOM_BYTES))?;
-    let mut contents = zstd::Decoder::with_buffer(contents)?;
+    let mut contents = zstd::Decoder::new(contents)?;
     for entry in &launch.entries {
         let (path, mode) = (inside(&root, &entry.path), entry.mode & 0o755);
         if let Some(size) = entry.size {

@@ -35,7 +35,11 @@ pub struct TrustedCopy {
 impl TrustedCopy {
     /// Copies a file into the cache in `folder`, unless that has its contents already.
     pub fn of(original: &Path, folder: &Path) -> Result<TrustedCopy, Error> {
-        let copy = Self::of_part(original, folder, "copy", Ok)?;
+        let all = |file: &mut dyn Read| {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes).map(|_| bytes).map_err(Error::file(original))
+        };
+        let copy = Self::of_part(original, folder, "copy", all)?;
         if !copy.map.ends_with(copy.digest.as_bytes()) {
             return Err(changed(original));
         }
@@ -47,7 +51,7 @@ impl TrustedCopy {
         original: &Path,
         folder: &Path,
         extension: &str,
-        part: impl FnOnce(Vec<u8>) -> Result<Vec<u8>, Error>,
+        part: impl FnOnce(&mut dyn Read) -> Result<Vec<u8>, Error>,
     ) -> Result<TrustedCopy, Error> {
         let hash = || Ok(blake3::Hasher::new().update_reader(File::open(original)?)?.finalize());
         let began = SystemTime::now();
@@ -57,8 +61,11 @@ impl TrustedCopy {
         let digest = known.map_or_else(hash, Ok).map_err(Error::file(original))?;
         let path = folder.join(format!("{digest}.{extension}"));
         let make = || {
-            let bytes = fs::read(original).map_err(Error::file(original))?;
-            if blake3::hash(&bytes) == digest { part(bytes) } else { Err(changed(original)) }
+            let file = File::open(original).map_err(Error::file(original))?;
+            let mut reader = Hashed(file, blake3::Hasher::new());
+            let (bytes, Hashed(rest, mut hasher)) = (part(&mut reader), reader);
+            hasher.update_reader(rest).map_err(Error::file(original))?;
+            if hasher.finalize() == digest { bytes } else { Err(changed(original)) }
         };
         let file = file.map_or_else(|| open(&path, (original, began), make), Ok)?;
         let map = map(&file).map_err(Error::file(&path))?;
@@ -75,6 +82,15 @@ impl TrustedCopy {
 
     pub(crate) fn path(&self) -> &Path {
         &self.path
+    }
+}
+
+/// Hashes what is read from a file.
+struct Hashed(File, blake3::Hasher);
+
+impl Read for Hashed {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into).inspect(|&length| _ = self.1.update(&into[..length]))
     }
 }
 
@@ -258,7 +274,11 @@ mod tests {
         };
         let load = || {
             let before = bytes_read();
-            let copy = TrustedCopy::of_part(&original, &cache, "head", |it| Ok(it[..9].into()));
+            let copy = TrustedCopy::of_part(&original, &cache, "head", |it| {
+                let mut head = vec![0; 9];
+                it.read_exact(&mut head).unwrap();
+                Ok(head)
+            });
             (copy.unwrap().digest() == digest, bytes_read() - before >= 1 << 20)
         };
         fs::write(&original, &contents).unwrap();

@@ -7,6 +7,8 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -18,12 +20,15 @@ use cordon_stream::{Path, Ticket};
 
 use crate::client::peer::Socket;
 use crate::client::session::Session;
-use crate::limits::{FIRST_STREAMS, FURTHER_STREAM_EVERY};
+use crate::limits::{FIRST_STREAMS, FURTHER_STREAM_EVERY, PROGRESS_EVERY};
 
 pub(crate) struct ModuleServer {
     module: Bytes,
     hashes: OnceCell<Vec<Digest>>,
     began: Instant,
+    shown_at: Instant,
+    /// How many bytes have been streamed, to all members together.
+    sent: Arc<AtomicUsize>,
     streams: BTreeMap<HostId, JoinHandle<io::Result<()>>>,
     /// The members that have been refused a stream. They get no chunks either, until there is room for them.
     waiting: BTreeSet<HostId>,
@@ -31,8 +36,19 @@ pub(crate) struct ModuleServer {
 
 impl ModuleServer {
     pub fn new(module: Bytes) -> Self {
-        let (hashes, streams, waiting) = Default::default();
-        Self { module, hashes, began: Instant::now(), streams, waiting }
+        let ((hashes, sent, streams, waiting), began) = (Default::default(), Instant::now());
+        Self { module, hashes, began, shown_at: began, sent, streams, waiting }
+    }
+
+    pub fn show_progress(&mut self) {
+        if !self.module.is_empty() && self.shown_at.elapsed() >= PROGRESS_EVERY {
+            self.shown_at = Instant::now();
+            let [size, sent] =
+                [self.module.len(), self.sent.load(Relaxed)].map(|it| it as f64 / 1e6);
+            eprintln!(
+                "the members are fetching and checking the build of {size:.1} MB; streamed so far: {sent:.1} MB"
+            );
+        }
     }
 
     pub fn on_message(&mut self, session: &mut Session, from: HostId, message: &Message) {
@@ -72,6 +88,9 @@ impl ModuleServer {
         socket.connect(member)?;
         enlarge_buffers(&socket, cordon_stream::SOCKET_BUFFER_BYTES)?;
         let (path, module) = (Path::new(socket, None)?, self.module.clone());
-        std::thread::Builder::new().spawn(move || cordon_stream::send(path, ticket, &module, drop))
+        let sent = self.sent.clone();
+        let on_sent = move |bytes| _ = sent.fetch_add(bytes, Relaxed);
+        std::thread::Builder::new()
+            .spawn(move || cordon_stream::send(path, ticket, &module, on_sent))
     }
 }

@@ -66,10 +66,11 @@ pub(crate) fn enrol_module(session: &mut Session, (module, bytes): (Module, Byte
     Ok(())
 }
 
-/// Waits for the hosts to fetch the new module. Hosts that are down or lying must not hold up the
-/// rest, so it waits only while their number is falling.
+/// Waits for the hosts to fetch the new module, and for its witnesses to start it. Hosts that are down or lying must
+/// not hold up the rest, so it waits only while their number is falling.
 pub(super) fn await_modules(session: &mut Session) {
     let (mut waiting, mut since) = (session.hosts(), Instant::now());
+    let (hosts, mut shown_at) = (waiting.len(), since);
     while !waiting.is_empty() && since.elapsed() < limits::STALL_TIMEOUT {
         std::thread::sleep(session.reply_timeout());
         let height = session.chain().height();
@@ -79,6 +80,14 @@ pub(super) fn await_modules(session: &mut Session) {
             since = Instant::now();
         }
         waiting = answers.into_keys().collect();
+        if !waiting.is_empty() && shown_at.elapsed() >= limits::PROGRESS_EVERY {
+            shown_at = Instant::now();
+            let members = waiting.iter().filter(|it| session.chain().committee().has(**it)).count();
+            eprintln!(
+                "still fetching or starting the build: {} of {hosts} hosts, with {members} of the members",
+                waiting.len()
+            );
+        }
     }
     if !waiting.is_empty() {
         let names = session.history().some_names(&waiting);

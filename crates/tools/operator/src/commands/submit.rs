@@ -291,6 +291,7 @@ fn submit_sealed(
             ensure!(session.chain().serial() >= signed.serial, expired.unknown());
             break;
         }
+        server.show_progress();
         if resend <= Instant::now() {
             session.chain().admits(&entry).map_err(|why| anyhow!("refused: {why}"))?;
             session.send(session.members(), Message::Submit(entry.clone()));
