@@ -32,11 +32,7 @@ fn transport() -> Arc<TransportConfig> {
     // The controller would take an acknowledgement that is put off for a queue.
     acks.max_ack_delay(Some(Duration::from_millis(1)));
     config
-        .congestion_controller_factory(match std::env::var("CORDON_CONTROLLER").as_deref() {
-            Ok("cubic") => Arc::new(quinn_proto::congestion::CubicConfig::default()),
-            Ok("bbr") => Arc::new(quinn_proto::congestion::BbrConfig::default()),
-            _ => Arc::new(ShortQueues),
-        })
+        .congestion_controller_factory(Arc::new(ShortQueues))
         .ack_frequency_config(Some(acks))
         .initial_rtt(Duration::from_millis(100))
         .max_idle_timeout(IDLE_MAX.try_into().ok())
