@@ -4,6 +4,7 @@
 //! background, one trial at a time, with a pause that grows while trials fail.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cordon_host::{Host, Input, Protocol, Sandboxes};
 use cordon_ledger::{Digest, Time};
@@ -53,9 +54,15 @@ impl Engine {
 
     pub(super) fn follow_duties(&mut self, duties: Duties) {
         if self.agent.warming.set_duties(duties) || self.state.fitness.tend_at <= self.now() {
-            self.state.fitness.tend_at = self.now() + SANDBOX_TRIAL_PAUSE;
+            // Hosts that wait for a turn must not all try at the same moment.
+            self.state.fitness.tend_at =
+                self.now() + SANDBOX_TRIAL_PAUSE.mul_f32(0.5 + rand::random::<f32>());
             self.agent.tend_sandboxes();
         }
+    }
+
+    pub(super) fn next_turn_to_warm(&self) -> Option<Time> {
+        Some(self.state.fitness.tend_at).filter(|_| self.agent.warming.awaits_turn.load(Relaxed))
     }
 
     pub(super) fn duties(&self, host: &Host) -> Duties {

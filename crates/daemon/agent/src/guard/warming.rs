@@ -3,6 +3,7 @@
 //! It does one or two things at a time, at a low priority, so that the host's own servers keep their cores.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use cordon_sandbox::Program;
 
 use crate::files::config::Config;
 use crate::guard::budget::{Budget, Claim, share};
+use crate::guard::turns::{Turn, Turns};
 use crate::limits::{
     CORES_FOR_TWO_WARMERS, SANDBOX_TRIAL_PAUSE_MAX, SCRUB_EVERY, SCRUB_PAUSE, WARMING_REST_MAX,
     WARMING_SHARE,
@@ -38,6 +40,8 @@ pub(crate) struct Warming {
     cores: usize,
     salt: u64,
     state: Mutex<State>,
+    /// Whether a chore was last held back for another host of this machine.
+    pub awaits_turn: AtomicBool,
 }
 
 struct State {
@@ -47,6 +51,7 @@ struct State {
     failed: BTreeMap<Digest, Instant>,
     /// The module that was last scrubbed, and when.
     scrubbed: (Option<Digest>, Instant),
+    turns: Turns,
 }
 
 /// Whoever gets one must [`Warming::run`] it.
@@ -55,6 +60,7 @@ pub(crate) struct Chore {
     program: Arc<Program>,
     work: Work,
     is_for_detector: bool,
+    _turn: Option<Arc<Turn>>,
 }
 
 #[derive(Clone, Copy)]
@@ -78,11 +84,23 @@ impl Warming {
     pub fn new(config: &Config) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (duties, busy, failed) = Default::default();
+        let (salt, scrubbed) = (rand::random::<u64>(), (None, Instant::now()));
+        let turns = config
+            .code_cache
+            .as_ref()
+            .map(|it| Turns::in_folder(it, salt % cores.div_ceil(2) as u64));
         Self {
             budgets: Budget::of(config),
             cores,
-            salt: rand::random(),
-            state: Mutex::new(State { duties, busy, failed, scrubbed: (None, Instant::now()) }),
+            salt,
+            state: Mutex::new(State {
+                duties,
+                busy,
+                failed,
+                scrubbed,
+                turns: turns.unwrap_or_default(),
+            }),
+            awaits_turn: false.into(),
         }
     }
 
@@ -135,13 +153,21 @@ impl Warming {
                 shares.iter().map(|it| it.0).min_by_key(|&at| (Some(loaded[at].0.0) <= last, at));
             Some((next?, Work::Scrub { is_unpacked: claims[next?].may_run(duties.is_member) }))
         };
+        self.awaits_turn.store(false, Relaxed);
         let (at, work) = change.or_else(scrub)?;
+        // Members and detectors are few, and an outbreak needs each of them.
+        let is_exempt = duties.is_member || claims[at].is_detected;
+        let turn = if is_exempt { None } else { state.turns.take() };
+        if !is_exempt && turn.is_none() {
+            self.awaits_turn.store(true, Relaxed);
+            return None;
+        }
         let (module, program) = loaded[at].0.clone();
         if let Work::Scrub { .. } = work {
             state.scrubbed = (Some(module), now);
         }
         state.busy.insert(module);
-        Some(Chore { module, program, work, is_for_detector: claims[at].is_detected })
+        Some(Chore { module, program, work, is_for_detector: claims[at].is_detected, _turn: turn })
     }
 
     pub fn run(&self, chore: Chore) -> Result<(), Error> {
