@@ -6,7 +6,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::Notify;
 
@@ -25,18 +25,14 @@ pub(crate) fn write(file: &Path, bytes: &[u8]) -> io::Result<()> {
     copy.set_len(bytes.len() as u64)
 }
 
-/// Runs `write` this `delay` after each change, until the process ends. A failing disk has its own alert.
+/// Runs `write` after each change, until the process ends. A failing disk has its own alert.
 pub(crate) async fn keep_writing(
     changed: &Notify,
-    delay: Duration,
     write: impl Fn() -> io::Result<()> + Clone + Send + 'static,
 ) {
     let lane = Lane::at(Urgency::Check, 1);
     loop {
         changed.notified().await;
-        tokio::time::sleep(delay).await;
-        // This write covers the changes that came meanwhile.
-        std::pin::pin!(changed.notified()).enable();
         let began = Instant::now();
         lane.turn().await.run(write.clone()).await;
         tokio::time::sleep(

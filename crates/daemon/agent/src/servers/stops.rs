@@ -78,7 +78,7 @@ pub(super) async fn keep_latest(agent: Arc<Agent>) {
         let newest = lock_mutex(&shared.servers.stops).latest();
         newest.map_or(Ok(()), |(file, bytes)| latest::write(&file, &bytes))
     };
-    latest::keep_writing(&agent.servers.stops_changed, std::time::Duration::ZERO, write).await
+    latest::keep_writing(&agent.servers.stops_changed, write).await
 }
 
 /// Adds what `latest` has beyond the `saved` records. Either may be the newer.
