@@ -583,6 +583,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | stress-260 | [Checking the code cache delayed catch-up and outbreaks](hashing-delays-catch-up.md) |
 | stress-640 | [A new host's servers were open until it had fetched every build](new-host-is-open.md) |
 | stress-641 | [Witnesses started their sandboxes only after the search](cold-witnesses.md) |
+| stress-642 | [Each deploy sent the whole build again](shared-file-moves-again.md) |
 | tools-1, tools-31 | [An import skipped older builds, and some services](import-skips-builds.md) |
 | tools-2 | [An import enforced what was only observed](import-enforces-observed.md) |
 | tools-3, tools-15, tools-22 | [A command trusted a check that was made for an earlier state](check-for-an-earlier-state.md) |

@@ -79,7 +79,9 @@ def link(cordon: Path, work: Path, numbers: list[float]) -> None:
         shutil.rmtree(Path(host["data"], "modules"))
         if mbit:
             limit = int(mbit * 125 * queue_ms)
-            run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{mbit}mbit", "burst", 70_000, "limit", limit)
+            # The kernel splits a batch of datagrams only if that is larger than a burst.
+            burst = min(70_000, limit // 4)
+            run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{mbit}mbit", "burst", burst, "limit", limit)
         if loss:
             # Otherwise a whole batch of datagrams would be lost together.
             run("ip", "link", "set", "lo", "gso_max_segs", 1)

@@ -15,6 +15,8 @@ use crate::limits::{
     YIELDING_RATE_MIN,
 };
 
+const STEP_MIN: f64 = 0.125;
+
 pub(crate) struct ShortQueues;
 
 impl ControllerFactory for ShortQueues {
@@ -28,6 +30,10 @@ struct Window {
     bytes: f64,
     /// The window doubles in each round until this ends, at the first sign of a queue.
     is_starting: bool,
+    /// The share by which it grows after a round with no queue. That doubles while such rounds follow each other, since
+    /// the last sign may have been false, unless a queue has been so short that it overflowed.
+    step: f64,
+    has_overflowed: bool,
     /// The shortest round trip so far, which is taken to have met no queue.
     base: Duration,
     round: Round,
@@ -56,7 +62,14 @@ impl Round {
 impl Window {
     fn new(now: Instant) -> Self {
         let (bytes, base) = (WINDOW_BYTES_MIN as f64, Duration::MAX);
-        Self { bytes, is_starting: true, base, round: Round::new(now) }
+        Self {
+            bytes,
+            is_starting: true,
+            step: 1.0,
+            has_overflowed: false,
+            base,
+            round: Round::new(now),
+        }
     }
 
     fn set(&mut self, bytes: f64) {
@@ -79,6 +92,8 @@ impl Window {
         // This is the window that would have kept the queue at its target.
         let fitting = self.bytes * (self.base + QUEUE_TARGET).div_duration_f64(round.shortest);
         self.is_starting &= queue < QUEUE_TARGET && !round.is_congested();
+        self.has_overflowed |= round.is_congested();
+        let step = std::mem::replace(&mut self.step, STEP_MIN);
         if round.is_congested() {
             self.set(0.7 * self.bytes);
         } else if queue > QUEUE_TARGET {
@@ -86,12 +101,12 @@ impl Window {
             self.set(fitting.max(floor).min(self.bytes));
         } else if round.acked >= self.bytes / 3.0 {
             // A window that is not being used has not been tried, and so does not grow.
-            let growth = match queue < QUEUE_TARGET / 4 {
-                _ if self.is_starting => 2.0,
-                true => 1.125,
-                false => 1.0,
-            };
-            self.set(fitting.clamp(growth * self.bytes, 2.0 * self.bytes));
+            let is_clear = queue < QUEUE_TARGET / 4 || self.is_starting;
+            let least = if is_clear { (1.0 + step) * self.bytes } else { self.bytes };
+            self.set(fitting.clamp(least, 2.0 * self.bytes));
+            if is_clear && !self.has_overflowed {
+                self.step = (2.0 * step).min(1.0);
+            }
         }
     }
 }

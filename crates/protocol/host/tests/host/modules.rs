@@ -205,3 +205,62 @@ fn a_member_keeps_a_retired_module_that_it_has_vetted_in_this_term() {
     assert!(actions.iter().any(|it| matches!(it, Action::UnloadModule(_))));
     assert!(host.modules_to_keep().unwrap().contains(&module.digest));
 }
+
+/// How long a host takes to fetch 12 MB from holders that stream at these rates, in chunks a second, and how many
+/// chunks it asks for. A holder with no rate accepts and sends nothing. The slower a holder, the sooner it answers.
+fn time_to_stream(rate: impl Fn(HostId) -> u64) -> (Time, usize) {
+    let file: Vec<u8> = (0..12_000_000).map(|at| (at % 251) as u8).collect();
+    let (module, hashes) = (module_of(&file), chunk_hashes(&file));
+    let chain = genesis_chain_of(24, 2, Arc::new(Ed25519));
+    let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
+    let (mut host, digest) = (start(chain, me, Epoch(0)), module.digest);
+    obey(&mut host, Time::ZERO, Command::Enrol(module.clone()));
+    let mut due = BTreeMap::from([(0, vec![Input::Module { digest, loaded: false }])]);
+    let (mut stream, mut thousandths, mut asked) = (None, 0, 0);
+    for ms in 0..60_000 {
+        let now = Time::from_millis(ms);
+        let progress = stream.map(|holder| {
+            thousandths += rate(holder);
+            let extent = Some(module.chunks().min((thousandths / 1000) as u32));
+            Input::Streamed { digest, holder, extent }
+        });
+        let inputs = due.remove(&ms).unwrap_or_default().into_iter().chain(progress);
+        for action in inputs.chain([Input::Tick]).flat_map(|input| step(&mut host, now, input)) {
+            let (from, request) = match action {
+                Action::LoadModule { .. } => return (now, asked),
+                Action::Stream(wanted) => {
+                    stream = Some(wanted.holder);
+                    continue;
+                }
+                Action::Send { to, message } if to.len() == 1 => (to[0], message),
+                _ => continue,
+            };
+            let message = match request {
+                Message::Transfer(Transfer::WantModuleHashes(_)) => {
+                    Transfer::ModuleHashes(digest, hashes.clone()).into()
+                }
+                Message::WantModule { offset, .. } => {
+                    asked += 1;
+                    let chunk = file[offset as usize..].chunks(CHUNK_BYTES).next().unwrap();
+                    Message::Module { digest, offset, bytes: Bytes::copy_from_slice(chunk) }
+                }
+                _ => continue,
+            };
+            let takes = 70 + rate(from).min(10);
+            due.entry(ms + takes).or_default().push(Input::Message { from, message });
+        }
+    }
+    panic!("it never arrived")
+}
+
+#[test]
+fn a_quick_stream_replaces_the_chunks_and_a_slow_one_is_taken_over() {
+    let (took, asked) = time_to_stream(|_| 3000);
+    assert!(took < Time::from_millis(500) && asked < 40, "{took:?} {asked}");
+    let chain = genesis_chain_of(24, 2, Arc::new(Ed25519));
+    let correct: Vec<HostId> = chain.committee().hosts().skip(1).collect();
+    for lie in [0, 1, 9] {
+        let (took, _) = time_to_stream(|peer| if correct.contains(&peer) { 3000 } else { lie });
+        assert!(took < Time::from_secs(15), "{lie}: {took:?}");
+    }
+}
