@@ -405,9 +405,6 @@ pub const LATEST_PAUSE_MIN: Duration = Duration::from_millis(10);
 pub const LATEST_PAUSE_FACTOR: u32 = 20;
 pub const LATEST_PAUSE_MAX: Duration = Duration::from_secs(1);
 
-/// Counts of events are copied to such a file this long after they rise, when most outbreaks are over.
-pub const LATEST_TALLIES_DELAY: Duration = Duration::from_millis(300);
-
 // Streaming builds.
 
 /// A host streams to this many members and nominees at once, and to as many other hosts. Each takes a thread.
@@ -489,6 +486,12 @@ pub const BUILDS_ALWAYS_WARM_ON_MEMBERS: usize = 16;
 /// on its way when the build was retired, and any enrolment that a member has vetted.
 pub const OLD_MODULE_KEPT: Duration = Duration::from_secs(600);
 pub const OLD_MODULES_SWEPT_EVERY: Duration = Duration::from_secs(120);
+
+/// A service counts as this host's own until it has had no server and no caller for this long. That is long enough
+/// for a weekly job. The date of its last use is saved this often, in a file of no more than this size.
+pub const USE_LASTS: Duration = Duration::from_secs(10 * 24 * 3600);
+pub const USE_NOTED_EVERY: Duration = Duration::from_secs(24 * 3600);
+pub const USED_SERVICES_BYTES_MAX: u64 = 4 << 20;
 
 // Monitoring.
 

@@ -30,6 +30,7 @@ use crate::files::key_folder::KeyFolder;
 use crate::files::key_writes::KeyWrite;
 use crate::files::overrides::Overrides;
 use crate::files::setup::{self, Secret};
+use crate::files::used_services::UsedServices;
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
@@ -117,7 +118,9 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
     let listeners = tasks.is_none().then(|| listen(config)).transpose()?;
-    let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
+    let mut roster =
+        setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
+    roster.witnessed_mb = config.witnessed_builds_mb;
     if urgency == Urgency::Member {
         niceness::serve_fleet(roster.count());
     }
@@ -172,6 +175,10 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         None => Box::new(host),
     };
 
+    let used_services = UsedServices::load(config.data.join("used"));
+    let uses = used_services.names().into_iter().map(|it| EngineEvent::Input(Input::Used(it)));
+    let events = failures.into_iter().chain(uses).collect();
+
     let poll = Poll::new()?;
     let metrics = Metrics::default();
     let (peers, height) = (keys.peers(), protocol.host().chain().height());
@@ -199,7 +206,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         guard,
         workers: Workers::new("worker", crate::limits::WORKERS_MAX),
         programs,
-        used_services: Default::default(),
+        used_services,
         standby_starts: Lane::at(Urgency::Check, crate::limits::STANDBY_STARTS_AT_ONCE),
         warming: Warming::new(config),
         sandboxes: Mutex::default(),
@@ -223,7 +230,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         lease,
         started: crate::clock::Start::now(),
         reloads: Lane::new(1),
-        events: Mutex::new(failures),
+        events: Mutex::new(events),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     if let Err(error) = Overrides::note_bugs(&agent.config, &agent.guard.services()) {

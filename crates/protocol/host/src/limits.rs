@@ -178,6 +178,10 @@ pub const STREAM_CREDIT_PER_CHUNK: Time = Time::from_millis(8);
 pub const STREAM_HOLDER_RESTS: Time = Time::from_secs(10);
 /// How many of a service's witnesses a host asks for its modules, unless every host is one.
 pub const MODULE_WITNESSES_ASKED: usize = 8;
+/// A live module is given up once the host has not needed it for this long. Its servers have come back from a restart
+/// by then, and a share of witnesses that moves to and fro does not have it fetched again and again.
+pub const SPARE_MODULE_KEPT: Time = Time::from_secs(3600);
+pub const SPARE_MODULES_REVIEWED_EVERY: Time = Time::from_secs(60);
 /// How long a member tries to fetch a module that is only proposed, and may never be enrolled, after its last chunk.
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because

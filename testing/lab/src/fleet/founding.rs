@@ -55,6 +55,7 @@ pub fn found(
         roster: shared.join("roster"),
         modules: vec![shared.join("modules")],
         code_cache: Some(shared.join("code")),
+        witnessed_builds_mb: scenario.copies.witnessed_mb,
         // The machine's hosts share its process ids.
         sandbox_threads: Some((SANDBOX_THREADS_PER_MACHINE / layout.local().len() as u64).min(256)),
         ..Config::default()

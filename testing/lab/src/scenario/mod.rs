@@ -99,6 +99,8 @@ pub struct Copies {
     services: u16,
     /// Each build has a file of this size that cannot be compressed.
     pub ballast_mb: u8,
+    /// Each host's budget for the builds of which it is a witness.
+    pub witnessed_mb: Option<u32>,
     #[serde(skip)]
     pub names: Vec<String>,
 }

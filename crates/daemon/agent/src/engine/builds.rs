@@ -5,9 +5,10 @@
 use std::sync::{Arc, Mutex};
 
 use cordon_host::intake::{aggregators, first_wave};
-use cordon_host::{Host, Message};
+use cordon_host::{Host, Input, Message};
 use cordon_ledger::{HostId, RateLimiter, Signature, Time};
 
+use crate::clock::wall_clock;
 use crate::engine::{Engine, log_failure};
 use crate::files::old_modules::OldModules;
 use crate::limits::{
@@ -15,6 +16,7 @@ use crate::limits::{
     STANDBY_COST_FACTOR, STANDBY_COST_MIN, STANDBY_FOR,
 };
 use crate::locks::lock_mutex;
+use crate::shared::EngineEvent;
 
 pub(crate) struct Builds {
     old_modules: Arc<Mutex<OldModules>>,
@@ -37,6 +39,11 @@ impl Engine {
             return;
         }
         self.state.builds.sweep_at = now + OLD_MODULES_SWEPT_EVERY;
+        let (agent, running) = (self.agent.clone(), self.agent.servers.services());
+        let on_unused = |service| agent.post(EngineEvent::Input(Input::Unused(service)));
+        if agent.used_services.review(wall_clock(), &running, on_unused) {
+            self.agent.workers.spawn(move || agent.used_services.save());
+        }
         let abandoned = self.agent.programs.arrivals.sweep();
         if !abandoned.is_empty() {
             self.agent.workers.spawn(move || drop(abandoned));

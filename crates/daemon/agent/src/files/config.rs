@@ -50,6 +50,9 @@ pub struct Config {
     pub member_sandbox_memory_mb: Option<u64>,
     /// How many process ids those sandboxes may take. The default is 256, and a member has at least 2,048.
     pub sandbox_threads: Option<u64>,
+    /// How many megabytes of other hosts' builds a host holds on average, as their witness. The default is 384. It
+    /// should be the same on every host, since each works out from its own who the witnesses are.
+    pub witnessed_builds_mb: Option<u32>,
     /// Whether the guard only counts the requests that it would block, and allows them.
     #[serde(default)]
     pub observe_only: bool,

@@ -17,3 +17,4 @@ pub mod peers;
 pub mod previous_agent;
 pub mod replace;
 pub mod setup;
+pub(crate) mod used_services;

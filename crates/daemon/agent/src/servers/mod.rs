@@ -179,6 +179,11 @@ impl Servers {
         self.changed.send_modify(|_| {});
     }
 
+    /// The services that have a server here.
+    pub fn services(&self) -> BTreeSet<String> {
+        lock_mutex(&self.linked).values().map(|it| it.group.service.clone()).collect()
+    }
+
     /// The services that have a detector on this host.
     pub fn detected(&self) -> BTreeSet<String> {
         let is_detector = |server: &&Server| server.armed.is_some_and(|it| it.detector);

@@ -14,7 +14,6 @@ use cordon_replay::Bundle;
 use cordon_sandbox::{Elsewhere, Fault, Outcome, Program};
 
 use crate::guard::trim::trim;
-use crate::locks::{read_lock, write_lock};
 use crate::shared::fitting::{cut_to_fit, shortest};
 use crate::shared::{Agent, EngineEvent};
 
@@ -61,10 +60,8 @@ impl Agent {
 
     /// Has the host hold the builds of a service that one of its servers or callers uses.
     pub fn note_use(&self, service: &str) {
-        if !read_lock(&self.used_services).contains(service)
-            && self.guard.active_build(service).is_some()
-            && write_lock(&self.used_services).insert(service.into())
-        {
+        if !self.used_services.renew(service) && self.guard.active_build(service).is_some() {
+            self.used_services.add(service);
             self.post(EngineEvent::Input(Input::Used(service.into())));
         }
     }

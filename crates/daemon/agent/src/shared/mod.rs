@@ -31,6 +31,7 @@ use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_writes::KeyWrite;
 use crate::files::overrides::Overrides;
+use crate::files::used_services::UsedServices;
 use crate::guard::Guard;
 use crate::guard::body_memory::BodyMemory;
 use crate::guard::detection::DetectionQueue;
@@ -97,8 +98,7 @@ pub(crate) struct Agent {
     pub warming: Warming,
     /// Where sandboxes start that a detector has said it will need.
     pub standby_starts: Lane,
-    /// The services of which the host has been told that its servers or callers use them.
-    pub used_services: RwLock<BTreeSet<String>>,
+    pub used_services: UsedServices,
     /// What the latest trials of the sandboxes have shown.
     pub sandboxes: Mutex<Sandboxes>,
     /// The modules on which a replay has failed since, perhaps because of its input.

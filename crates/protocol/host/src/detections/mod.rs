@@ -258,7 +258,7 @@ impl Detections {
             submit(cx, capture, intake, out);
             // The input may have to be tried on the service's other builds.
             if let Some(build) = cx.chain.services().build(capture.origin.build) {
-                modules.on_used(cx, &build.module.name);
+                modules.set_used(build.module.name.to_string(), true);
             }
         }
         if cx.now < current_until {

@@ -32,8 +32,8 @@ impl Host {
             return None;
         }
         let keeps_all = self.chain.holds_every_build(cx.me) || self.chain.has_ordered(cx.me);
-        let mut builds = BTreeSet::from_iter(services.live().map(|it| it.0));
-        builds.extend(self.detections.builds());
+        // A live build is in use if the host needs it.
+        let mut builds = BTreeSet::from_iter(self.detections.builds());
         builds.extend(self.confirmed.iter(cx.chain).map(|it| it.0.build));
         for signature in services.ever_ordered() {
             if !builds.contains(&signature.build)

@@ -82,7 +82,8 @@ impl Host {
                 modules.on_streamed(cx, digest, (holder, extent), neighbours, &mut out.actions)
             }
             Input::Head(digest) => self.storage.modules.on_head(digest),
-            Input::Used(service) => self.storage.modules.on_used(cx, &service),
+            Input::Used(service) => self.storage.modules.set_used(service, true),
+            Input::Unused(service) => self.storage.modules.set_used(service, false),
             Input::Module { digest, loaded } => {
                 self.storage.modules.on_loaded(cx, digest, loaded, &mut out.actions);
                 self.detections.on_news();

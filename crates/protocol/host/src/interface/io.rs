@@ -127,6 +127,8 @@ pub enum Input {
     Head(Digest),
     /// A server or a caller on this host uses this service, so the host must hold its builds from now on.
     Used(String),
+    /// Nothing on this host has used this service for a long time.
+    Unused(String),
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
     /// Writes of the store have begun to fail or to hang, or work again.

@@ -272,6 +272,7 @@ impl Storage {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
+        self.modules.release_spares(cx, |digest| self.evidence.needs_module(cx, digest), out);
         self.modules.on_tick(cx, neighbours, rng, out);
         self.evidence.on_tick(cx, &mut self.modules, out);
         self.restoration.on_tick(cx, rng, out);

@@ -150,3 +150,35 @@ fn an_empty_host_fetches_a_few_modules_at_a_time_and_first_the_head_of_its_own()
     let later = Vec::from_iter((20..60).flat_map(|at| step(100 * at, Input::Tick).0));
     assert!(asked(&later).len() > 8, "modules that nobody has must not hold up the rest");
 }
+
+#[test]
+fn a_live_build_is_given_up_an_hour_after_its_last_need_and_its_head_is_fetched_again() {
+    let chain = hosting_fleet(1200, |it| Digest::of("module", &it));
+    let user = chain.fleet().hosts().find(|&it| !holds(&chain, it, "s007")).unwrap();
+    let digest = Digest::of("module", &7u32);
+    let setup = Setup { identity: key("identity", user, 0), ..crate::setup(user, Epoch(0)) };
+    let (mut host, mut now) =
+        (Host::new(Time::ZERO, setup, Recovery::new(chain.clone())).unwrap(), ms(0));
+    for (_, build) in chain.services().live() {
+        let loaded = build.module.digest == digest || holds(&chain, user, &build.module.name);
+        let module = Input::Module { digest: build.module.digest, loaded };
+        for input in [Input::Head(build.module.digest), module] {
+            host.step(now, input, &mut Vec::new());
+        }
+    }
+    let mut after = |minutes: u32, input| {
+        let mut actions = Vec::new();
+        host.step(now, input, &mut actions);
+        for _ in 0..minutes {
+            now += ms(60_000);
+            host.step(now, Input::Tick, &mut actions);
+        }
+        let is_unloaded = |it: &Action| matches!(it, Action::UnloadModule(it) if *it == digest);
+        (actions.iter().any(is_unloaded), host.is_fetching_modules())
+    };
+    assert_eq!(after(90, Input::Used("s007".into())), (false, false));
+    assert!(!after(50, Input::Unused("s007".into())).0);
+    assert!(!after(2, Input::Used("s007".into())).0);
+    assert!(!after(50, Input::Unused("s007".into())).0);
+    assert_eq!(after(20, Input::Tick), (true, true));
+}

@@ -54,6 +54,8 @@ pub struct Roster {
     ranges: Vec<Range<u32>>,
     seals: Vec<(u8, Seal)>,
     index: FounderIndex,
+    /// The budget for a [witness's builds](crate::WitnessShare), if this host has set one. The file does not have it.
+    pub witnessed_mb: Option<u32>,
 }
 
 impl Roster {
@@ -165,6 +167,7 @@ impl Roster {
             ranges,
             seals,
             index: FounderIndex::default(),
+            witnessed_mb: None,
         })
     }
 

@@ -49,7 +49,9 @@ impl Chain {
         let part = |some: u64, all: u64| (u128::from(some) << 64) / u128::from(all.max(1));
         let bytes = self.services().live().map(|it| u64::from(it.1.module.bytes)).sum();
         let needed = WITNESSES_MIN + WITNESSES_PER_REPORT * self.committee().weak_quorum() as u64;
-        let share = part(WITNESSED_BYTES, bytes).max(part(needed, self.fleet().count() as u64));
+        let budget =
+            self.fleet().roster().witnessed_mb.map_or(WITNESSED_BYTES, |it| u64::from(it) << 20);
+        let share = part(budget, bytes).max(part(needed, self.fleet().count() as u64));
         WitnessShare(share.try_into().unwrap_or(u64::MAX))
     }
 

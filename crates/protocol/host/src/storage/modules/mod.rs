@@ -1,6 +1,6 @@
 //! Gets the modules that this host needs as soon as the log names them, long before an outbreak.
 //!
-//! It loads every live module that its disk has. It fetches those that it [needs](Need), a few at a time. Its own
+//! It loads every live module that its disk has, and gives it up once it has long had no need of it. It fetches those that it [needs](Need), a few at a time. Its own
 //! services come first, and of those the start of each file, which is all that arming a server takes. Of every
 //! other module it fetches only that head, so that a service's first server is armed even if the host is then cut off.
 //!
@@ -21,7 +21,7 @@ use rand::rngs::StdRng;
 use crate::interface::{Action, Message, Need, Query, transfer};
 use crate::limits::{
     CHUNK_BYTES, MODULE_BYTES_PER_DOWNLOAD, MODULE_DOWNLOADS_MAX, MODULE_HEAD_DOWNLOADS_MAX,
-    PROPOSED_MODULE_FOR, UNLOADABLE_MODULE_FOR,
+    PROPOSED_MODULE_FOR, SPARE_MODULE_KEPT, SPARE_MODULES_REVIEWED_EVERY, UNLOADABLE_MODULE_FOR,
 };
 use needs::Needs;
 use relay::Relay;
@@ -57,6 +57,18 @@ enum Turn {
 }
 
 impl Wanted {
+    fn new(module: &Module, proposed: Option<(HostId, Time)>) -> Self {
+        Self {
+            module: module.clone(),
+            proposed,
+            stage: Stage::Looking,
+            relay: None,
+            failures: 0,
+            is_asked_for: false,
+            has_head: false,
+        }
+    }
+
     /// It has none if it need not be fetched.
     fn turn(&self, needs: &Needs) -> Option<Turn> {
         match needs.of(&self.module.name) {
@@ -97,6 +109,9 @@ pub(crate) struct Modules {
     /// The live modules that are not on the disk, and of which this host has the head and needs no more.
     absent: BTreeMap<Digest, Module>,
     needs: Needs,
+    /// Since when each loaded, live module has been of no use, and when that was last looked at.
+    spare_since: BTreeMap<Digest, Time>,
+    spares_reviewed: Time,
     /// The downloads whose turn it is. It is `None` if they must be chosen again at once.
     running: Option<Vec<Digest>>,
     /// Whether the host has had every module that it needs at some time since it caught up.
@@ -131,9 +146,39 @@ impl Modules {
         self.loaded.keys().chain(self.wanted.keys()).chain(self.loading.keys()).copied().collect()
     }
 
-    /// This host's own servers or callers use the service.
-    pub fn on_used(&mut self, cx: Context, service: &str) {
-        self.needs.on_used(cx, service);
+    /// Whether this host's own servers or callers use the service.
+    pub fn set_used(&mut self, service: String, is_used: bool) {
+        self.needs.set_used(service, is_used);
+    }
+
+    /// Unloads the live modules that the host has long had no need of, unless they are `still_needed`. The shell may
+    /// then delete them, so their heads are fetched again.
+    pub fn release_spares(
+        &mut self,
+        cx: Context,
+        still_needed: impl Fn(Digest) -> bool,
+        out: &mut Vec<Action>,
+    ) {
+        if cx.now < self.spares_reviewed + SPARE_MODULES_REVIEWED_EVERY {
+            return;
+        }
+        self.spares_reviewed = cx.now;
+        let spare = live(cx).filter(|it| {
+            self.needs.of(&it.name).is_none()
+                && self.has(it.digest)
+                && !(self.wanted.contains_key(&it.digest) || still_needed(it.digest))
+        });
+        let since = |it: &Module| self.spare_since.get(&it.digest).copied().unwrap_or(cx.now);
+        let spare = Vec::from_iter(spare.map(|it| (it, since(it))));
+        self.spare_since = spare.iter().map(|it| (it.0.digest, it.1)).collect();
+        for (module, _) in spare.into_iter().filter(|it| cx.now >= it.1 + SPARE_MODULE_KEPT) {
+            self.loaded.remove(&module.digest);
+            out.push(Action::UnloadModule(module.digest));
+            let relay = Some(Relay::new(cx, module.clone(), cx.now));
+            let wanted = Wanted { stage: Stage::Fetching, relay, ..Wanted::new(module, None) };
+            self.wanted.insert(module.digest, wanted);
+            self.running = None;
+        }
     }
 
     /// Call this after every input. It begins to fetch the modules that have come to be needed.
@@ -249,18 +294,7 @@ impl Modules {
             }
             return;
         }
-        self.wanted.insert(
-            digest,
-            Wanted {
-                module: module.clone(),
-                proposed,
-                stage: Stage::Looking,
-                relay: None,
-                failures: 0,
-                is_asked_for: false,
-                has_head: false,
-            },
-        );
+        self.wanted.insert(digest, Wanted::new(module, proposed));
         if !self.loading.contains_key(&digest) {
             self.load(digest, Stage::Looking, None, out);
         }

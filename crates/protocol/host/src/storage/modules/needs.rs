@@ -9,7 +9,7 @@ use crate::interface::Need;
 
 #[derive(Default)]
 pub(super) struct Needs {
-    /// The enrolled services that this host's own servers and callers have used since it started.
+    /// The services that this host's own servers and callers use.
     used: BTreeSet<String>,
     pub by_service: Arc<BTreeMap<String, Need>>,
     /// The state of the fleet from which that was made. It is `None` if anything else has changed since.
@@ -21,9 +21,10 @@ impl Needs {
         self.by_service.get(service).copied()
     }
 
-    pub fn on_used(&mut self, cx: Context, service: &str) {
-        if !self.used.contains(service) && cx.chain.services().get(service).is_some() {
-            self.used.insert(service.into());
+    /// The shell names only services that are enrolled, or were.
+    pub fn set_used(&mut self, service: String, is_used: bool) {
+        let is_news = if is_used { self.used.insert(service) } else { self.used.remove(&service) };
+        if is_news {
             self.on_services_changed();
         }
     }
