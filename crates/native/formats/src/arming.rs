@@ -95,28 +95,7 @@ impl Table {
         self == *earlier
     }
 
-    /// Lets through all that `later` does.
-    pub fn lift_as(&mut self, later: &Self) {
-        self.certified.retain(|name| !later.revoked.contains(name));
-        self.revoked.extend(&later.revoked);
-        if let Some(overridden) = &later.overridden {
-            self.overridden.get_or_insert_default().extend(overridden);
-        }
-        self.observed |= later.observed;
-        self.observed_names.extend(&later.observed_names);
-        self.switched_off |= later.switched_off;
-    }
-
-    /// Lets through all that `later` does, and takes its other signatures.
-    pub fn extend_as(&mut self, later: &Self) {
-        self.lift_as(later);
-        self.certified.extend(&later.certified - &self.revoked);
-        if let Some(tolerated) = &later.tolerated {
-            self.tolerated.get_or_insert_default().extend(tolerated);
-        }
-    }
-
-    /// A table that has no signature which `later` lifts, and no more names than this one.
+    /// What to leave in a file that has no room for `later`. It has no signature which that lifts, and no more names than this.
     #[must_use]
     pub fn without_lifts_of(mut self, later: &Self) -> Self {
         for name in later.lifted().chain(later.observed_names.iter().copied()) {
@@ -128,18 +107,64 @@ impl Table {
         Self { observed, switched_off: self.switched_off || later.switched_off, ..self }
     }
 
-    /// The contents of the table's file. A checksum ends it.
+    /// The contents of a file with no serial number, as 0.3.0 wrote them.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, TABLE_FORMAT.to_vec()).expect("it is plain data");
-        let checksum = blake3::hash(&bytes);
-        bytes.extend(checksum.as_bytes());
-        bytes
+        encode(self)
+    }
+
+    /// Returns `None` if the file is damaged or of another version.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        Edition::decode(bytes).map(|it| it.table)
+    }
+}
+
+/// A table, and its place among those that a host's agents have issued.
+///
+/// Copies of a table are kept in two files and in each server, and any of them may fall behind. Whoever has several
+/// takes them in this order, by the one rule of [`Table::after`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Edition {
+    /// The date in microseconds, or more if an earlier edition has that. It is 0 if the agent was older than 0.4.0.
+    pub serial: u64,
+    pub table: Table,
+}
+
+impl Edition {
+    /// The edition that is in force once `self` follows `earlier`.
+    #[must_use]
+    pub fn after(self, earlier: &Self) -> Self {
+        Self { table: self.table.after(&earlier.table), ..self }
+    }
+
+    /// What is in force after all of these. Those with the same serial number must be given from the oldest on.
+    pub fn latest(copies: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        let mut copies = Vec::from_iter(copies.into_iter().flatten());
+        copies.sort_by_key(|it| it.serial);
+        copies.into_iter().reduce(|earlier, later| later.after(&earlier))
+    }
+
+    /// The serial number follows the table, where an older program ignores it.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(&self.table, self.serial.to_le_bytes()))
     }
 
     /// Returns `None` if the file is damaged or of another version.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (body, checksum) = bytes.split_last_chunk()?;
         let fields = body.strip_prefix(TABLE_FORMAT).filter(|_| blake3::hash(body) == *checksum)?;
-        postcard::from_bytes(fields).ok()
+        let (table, rest) = postcard::take_from_bytes(fields).ok()?;
+        Some(Self { serial: serial_in(rest), table })
     }
+}
+
+pub(crate) fn serial_in(rest: &[u8]) -> u64 {
+    rest.first_chunk().copied().map_or(0, u64::from_le_bytes)
+}
+
+/// A checksum ends a table's file.
+fn encode(fields: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(fields, TABLE_FORMAT.to_vec()).expect("it is plain data");
+    let checksum = blake3::hash(&bytes);
+    bytes.extend(checksum.as_bytes());
+    bytes
 }

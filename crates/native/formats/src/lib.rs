@@ -15,7 +15,7 @@ mod sites;
 mod transcript;
 mod verdict;
 
-pub use arming::{TABLE_FORMAT, Table};
+pub use arming::{Edition, TABLE_FORMAT, Table};
 pub use fault::{FAULT_BYTES, Fault, SHORT_READ_BYTES, Sides, Tolerated};
 pub use name::{BugId, BugName, Class, SiteKey};
 pub use sites::{Site, Sites, SitesError};

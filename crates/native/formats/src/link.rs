@@ -37,7 +37,7 @@ pub fn tables_path(api: &Path) -> PathBuf {
     api.with_added_extension("tables")
 }
 
-/// The folder for a table that lifts more than the saved one, until that has been replaced.
+/// The folder for a table that lifts or blocks more than the saved one, until that has been replaced.
 pub fn unsaved_path(api: &Path) -> PathBuf {
     api.with_added_extension("unsaved")
 }
@@ -220,6 +220,20 @@ pub enum ToSidecar {
     Searched { name: BugName, submitted: bool },
 }
 
+impl ToSidecar {
+    /// A table's [serial number](crate::Edition) follows the message, where a sidecar of 0.3.0 ignores it.
+    pub fn frame(&self, serial: u64) -> Vec<u8> {
+        frame(&(self, serial.to_le_bytes()))
+    }
+
+    /// Waits for one message, and returns it with its serial number.
+    pub fn read(stream: impl std::io::Read) -> std::io::Result<(Self, u64)> {
+        let body = read_body(stream)?;
+        let (message, rest) = postcard::take_from_bytes(&body).map_err(std::io::Error::other)?;
+        Ok((message, crate::arming::serial_in(rest)))
+    }
+}
+
 pub fn frame(message: &impl Serialize) -> Vec<u8> {
     let mut frame = postcard::to_extend(message, vec![0; 4]).expect("messages are plain data");
     let length = frame.len() as u32 - 4;
@@ -228,12 +242,15 @@ pub fn frame(message: &impl Serialize) -> Vec<u8> {
 }
 
 /// Waits for one message.
-pub fn read<T: DeserializeOwned>(mut stream: impl std::io::Read) -> std::io::Result<T> {
+pub fn read<T: DeserializeOwned>(stream: impl std::io::Read) -> std::io::Result<T> {
+    parse(&read_body(stream)?)
+}
+
+fn read_body(mut stream: impl std::io::Read) -> std::io::Result<Vec<u8>> {
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
     let mut body = vec![0; (u32::from_le_bytes(length) as usize).min(FRAME_BYTES_MAX)];
-    stream.read_exact(&mut body)?;
-    parse(&body)
+    stream.read_exact(&mut body).map(|()| body)
 }
 
 /// Decodes a frame without its length.

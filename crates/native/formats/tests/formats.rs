@@ -167,3 +167,28 @@ fn only_new_signatures_may_wait_to_be_saved() {
     let revoked = Table { certified: [].into(), revoked: [old].into(), ..overridden.clone() };
     assert!(!revoked.only_adds_to(&overridden));
 }
+
+#[test]
+fn copies_of_a_table_count_in_the_order_of_their_serial_numbers_wherever_they_are() {
+    use cordon_native::Edition;
+    let [old, new] = [1, 2].map(|site| name(Class::iter().next().unwrap(), site, 0));
+    let signed = Table { certified: [old].into(), tolerated: Some([].into()), ..Table::default() };
+    let revoked = Table { certified: [].into(), revoked: [old].into(), ..signed.clone() };
+    let behind = Table { certified: [old, new].into(), provisional: true, ..signed.clone() };
+    let enforced = |copies: [(u64, &Table); 2]| {
+        let files = copies.map(|(serial, table)| Edition { serial, table: table.clone() }.encode());
+        Vec::from_iter(
+            Edition::latest(files.map(|it| Edition::decode(&it))).unwrap().table.enforced(),
+        )
+    };
+    for (earlier, later, expected) in [
+        (&signed, &revoked, vec![]),
+        (&revoked, &signed, vec![old]),
+        (&revoked, &behind, vec![new]),
+    ] {
+        assert_eq!(enforced([(1, earlier), (2, later)]), expected);
+        assert_eq!(enforced([(2, later), (1, earlier)]), expected);
+        assert_eq!(enforced([(0, earlier), (0, later)]), expected);
+    }
+    assert_eq!(Edition::decode(&signed.encode()), Some(Edition { serial: 0, table: signed }));
+}

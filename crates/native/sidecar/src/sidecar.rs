@@ -14,7 +14,7 @@ use cordon_native::identity::Identity;
 use cordon_native::link::{
     self, Armed, Count, Detect, Hello, SIGN_OF_LIFE_EVERY, ToAgent, ToSidecar,
 };
-use cordon_native::{BugName, Table};
+use cordon_native::{BugName, Edition};
 use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::io::Errno;
@@ -71,7 +71,7 @@ struct Shared {
 
 struct State {
     writer: TableWriter,
-    table: Table,
+    edition: Edition,
     identity: Identity,
     chosen: bool,
     /// The server has become a program with no runtime, or has a worker with no table. That enforces nothing of `armed`.
@@ -119,7 +119,7 @@ impl Sidecar {
         leave_at(TABLE_DESCRIPTOR, file.into()).ok();
         leave_at(MAILBOX_DESCRIPTOR, mailbox.try_clone()?.into()).ok();
         let mailbox = Mailbox::new(mailbox)?;
-        let table = self.link.saved_table(Table::decode(&last)).unwrap_or_default();
+        let edition = self.link.saved_table(Edition::decode(&last)).unwrap_or_default();
         let running = Some(mailbox.main_process(0)).filter(|&pid| pid != 0);
         let pid = running.unwrap_or(mailbox.starter());
         let armed = Armed { pid, ..Armed::default() };
@@ -127,7 +127,7 @@ impl Sidecar {
             Identity { program: self.program.into(), libraries: self.libraries.map(Into::into) };
         let state = Mutex::new(State {
             writer,
-            table,
+            edition,
             identity,
             chosen: false,
             is_unprotected: false,
@@ -151,8 +151,8 @@ impl Sidecar {
             shared.mailbox.set_linked(false);
             let mut state = shared.state();
             state.writer.become_sidecar();
-            if let Some(table) = state.writer.last() {
-                state.table = table;
+            if let Some(edition) = state.writer.last() {
+                state.edition = edition;
             }
         }
     }
@@ -275,8 +275,8 @@ impl Shared {
             Detect::IfChosen => state.chosen,
             choice => choice == Detect::Always,
         };
-        state.armed.detector = is_wanted && state.table.tolerated.is_some();
-        state.armed.signatures = state.writer.publish(&state.table, state.armed.detector);
+        state.armed.detector = is_wanted && state.edition.table.tolerated.is_some();
+        state.armed.signatures = state.writer.publish(&state.edition, state.armed.detector);
         self.mailbox.wake_held();
         self.mailbox.ring();
     }
@@ -295,7 +295,7 @@ impl Shared {
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
             stream.set_read_timeout(None).map(|()| stream)
         });
-        let table = self.state().table.clone();
+        let table = self.state().edition.table.clone();
         let count = table.enforced().count();
         let warning = match &met {
             Err(error) => format!(
@@ -319,7 +319,7 @@ impl Shared {
 
     fn await_catching_up(&self, stream: &UnixStream) -> io::Result<()> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        while self.state().table.provisional && Instant::now() < deadline {
+        while self.state().edition.table.provisional && Instant::now() < deadline {
             // A timeout in the middle of a message would cost the connection, so this only looks.
             match rustix::net::recv(stream, &mut [0], RecvFlags::PEEK) {
                 Err(Errno::AGAIN) => {}
@@ -398,17 +398,17 @@ impl Shared {
     fn follow_files(&self, saved_at: &mut Option<[Option<SystemTime>; 2]>) {
         let link = &self.arguments.link;
         if saved_at.replace(link.saved_at()) != *saved_at
-            && let Some(table) = link.saved_table(None)
+            && let Some(edition) = link.saved_table(None)
         {
             let state = &mut *self.state();
-            (state.table, state.chosen) = (table.after(&state.table), false);
+            (state.edition, state.chosen) = (edition.after(&state.edition), false);
             self.publish(state);
         }
     }
 
     /// Obeys one message.
     fn receive(&self, stream: &UnixStream) -> io::Result<()> {
-        let message = link::read(stream)?;
+        let (message, serial) = ToSidecar::read(stream)?;
 
         let state = &mut *self.state();
         let connection = state.connection.as_mut().expect("only this thread disconnects");
@@ -417,7 +417,8 @@ impl Shared {
         }
         match message {
             ToSidecar::Table { table, chosen } => {
-                (state.table, state.chosen) = (table.after(&state.table), chosen);
+                (state.edition, state.chosen) =
+                    (Edition { serial, table }.after(&state.edition), chosen);
                 self.publish(state);
             }
             ToSidecar::WantTranscript => {

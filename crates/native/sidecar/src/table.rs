@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use cordon_native::{FAULT_BYTES, Fault, Sides, Table};
+use cordon_native::{Edition, FAULT_BYTES, Fault, Sides};
 use rustix::fs::{SealFlags, fcntl_add_seals};
 
 use crate::layout::{COMMAND_BYTES, DETECTOR, FORMAT, Mapped, OBSERVE, RECORDED, Rules, TableFile};
@@ -54,17 +54,18 @@ impl TableWriter {
     }
 
     /// The table in force, which another process may have published.
-    pub fn last(&self) -> Option<Table> {
+    pub fn last(&self) -> Option<Edition> {
         let rules = &self.0.halves[(self.0.generation.load(SeqCst) % 2) as usize];
         let tail = tail(rules, rules.encoded_bytes.load(SeqCst) as usize);
-        Table::decode(&Vec::from_iter(tail.map(|byte| byte.load(Relaxed))))
+        Edition::decode(&Vec::from_iter(tail.map(|byte| byte.load(Relaxed))))
     }
 
     /// Puts the table in force with one store. Returns how many signatures fitted.
     ///
     /// The enforced names come last. So a table that is too large loses some of those, and never
     /// stops a fault that it should excuse.
-    pub fn publish(&mut self, table: &Table, detector: bool) -> u32 {
+    pub fn publish(&mut self, edition: &Edition, detector: bool) -> u32 {
+        let table = &edition.table;
         let rules = &self.0.halves[((self.0.generation.load(SeqCst) + 1) % 2) as usize];
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let observes = table.observed || table.switched_off;
@@ -87,7 +88,7 @@ impl TableWriter {
             count.store(written.count() as u32, SeqCst);
         }
         let room = size_of_val(entries.as_slice());
-        let encoded = Some(table.encode()).filter(|it| it.len() <= room).unwrap_or_default();
+        let encoded = Some(edition.encode()).filter(|it| it.len() <= room).unwrap_or_default();
         rules.encoded_bytes.store(encoded.len() as u32, SeqCst);
         tail(rules, encoded.len()).zip(encoded).for_each(|(to, byte)| to.store(byte, Relaxed));
         // The kernel may be marking the upper half at this moment.

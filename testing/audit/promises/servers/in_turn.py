@@ -104,4 +104,5 @@ async def record(stage):
 
 async def tables_are_saved(users):
     """An agent saves its table a moment after its servers have it, and no kill here may race that."""
-    return len({(server.tables() / tally.NAME).read_bytes() for server in users.servers.values()}) == 1
+    # Each host has its own serial number, which comes last but for the checksum.
+    return len({(server.tables() / tally.NAME).read_bytes()[:-40] for server in users.servers.values()}) == 1

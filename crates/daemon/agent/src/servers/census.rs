@@ -26,7 +26,8 @@ pub(crate) fn census(agent: &Agent) -> Census {
     for server in lock_mutex(&agent.servers.linked).values() {
         let (name, Some(armed)) = (&server.group.service, server.armed) else { continue };
         let build = agent.builds(name, Some(server.program)).own;
-        let enforces = server.outbox.borrow().as_ref().is_some_and(|(table, _)| {
+        let enforces = server.outbox.borrow().as_ref().is_some_and(|(edition, _)| {
+            let table = &edition.table;
             let is_on = table.tolerated.is_some() && !table.observed && !table.switched_off;
             is_on && armed.signatures as usize >= table.enforced().count()
         });

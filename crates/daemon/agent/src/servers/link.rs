@@ -141,20 +141,20 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
 
 async fn write_to_sidecar(
     mut writer: WriteHalf<'_>,
-    mut tables: watch::Receiver<Option<(Arc<cordon_native::Table>, bool)>>,
+    mut tables: watch::Receiver<Option<(Arc<cordon_native::Edition>, bool)>>,
     mut answers: mpsc::Receiver<ToSidecar>,
 ) -> io::Result<()> {
     loop {
-        let message = tokio::select! {
+        let frame = tokio::select! {
             biased;
             Ok(()) = tables.changed() => {
-                let Some((table, chosen)) = tables.borrow_and_update().clone() else { continue };
-                ToSidecar::Table { table: Arc::unwrap_or_clone(table), chosen }
+                let Some((edition, chosen)) = tables.borrow_and_update().clone() else { continue };
+                ToSidecar::Table { table: edition.table.clone(), chosen }.frame(edition.serial)
             }
-            Some(answer) = answers.recv() => answer,
+            Some(answer) = answers.recv() => link::frame(&answer),
             else => return Ok(()),
         };
-        writer.write_all(&link::frame(&message)).await?;
+        writer.write_all(&frame).await?;
     }
 }
 

@@ -5,6 +5,7 @@
 //! stopped, of which `stops` keeps records. `census` counts them, and `election` decides which hosts run a detector.
 
 pub mod census;
+mod copies;
 mod counts;
 mod crashes;
 pub mod election;
@@ -24,9 +25,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use cordon_ledger::{BuildId, RateLimiter, Time};
-use cordon_native::Table;
+use cordon_native::Edition;
 use cordon_native::identity::Identity;
-use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
+use cordon_native::link::{Armed, Detect};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, oneshot, watch};
@@ -58,7 +59,7 @@ struct Server {
     /// Its signs of life have ceased, so it detects nothing.
     is_paused: bool,
     /// The newest table, and whether the server is chosen. A slow sidecar skips older ones.
-    outbox: watch::Sender<Option<(Arc<Table>, bool)>>,
+    outbox: watch::Sender<Option<(Arc<Edition>, bool)>>,
 }
 
 /// When a server's latest messages reached the agent, in microseconds since 1970.
@@ -104,14 +105,11 @@ pub(crate) struct Servers {
     groups: Mutex<Vec<Arc<Group>>>,
     /// By user, enrolled service, and whether a worker has ended. All other names share one allowance.
     log_lines: Mutex<BTreeMap<(u32, String, bool), RateLimiter>>,
-    /// The tables in the agent's folder, which an earlier agent may have written.
-    saved: Mutex<BTreeMap<String, Arc<Table>>>,
-    /// Held while they are replaced.
+    copies: copies::Copies,
+    /// Held while the saved tables are replaced.
     saving: Mutex<()>,
     /// Signalled when one of those has been replaced.
     saves: watch::Sender<()>,
-    /// The tables that lift or block more than those do.
-    unsaved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
     warnings: Mutex<crashes::Warnings>,
     pub stops: Mutex<stops::Stops>,
@@ -164,8 +162,7 @@ impl Servers {
             has_new_stop: Notify::new(),
             stops_changed: Notify::new(),
             saving_stops: Mutex::default(),
-            saved: Mutex::new(tables::load(&tables_path(&config.api))),
-            unsaved: Mutex::new(tables::load(&unsaved_path(&config.api))),
+            copies: copies::Copies::load(&config.api),
             saves: watch::Sender::default(),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),

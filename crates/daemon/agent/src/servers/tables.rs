@@ -1,9 +1,12 @@
 //! Keeps each service's arming table current, in its running servers and in a file.
 //!
+//! This is the one owner of what a table says. Its copies are never merged, but [put in order](cordon_native::Edition).
+//!
 //! The file arms a server that starts while the agent is down. It also tells a restarted agent what it
 //! had published, whatever has become of its disk. It may outlast a reboot, so a revocation is synced
 //! to it before any server is told.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -11,9 +14,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
-use cordon_native::Table;
 use cordon_native::identity::Identity;
 use cordon_native::link::{Detect, tables_path};
+use cordon_native::{Edition, Table};
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -29,30 +32,29 @@ use crate::shared::builds::Builds;
 
 /// The table for a server of this `program`, by what this host knows now. A file's table is for no program.
 pub(super) fn current(agent: &Agent, service: &str, program: Option<Identity>) -> Table {
+    decide(agent, service, program).0
+}
+
+/// Also returns whether the host lacks the head of a build that the program may be.
+fn decide(agent: &Agent, service: &str, program: Option<Identity>) -> (Table, bool) {
     // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
     let standing = agent.guard.standing_for(service, agent.standing());
     let mut table = agent.guard.arming_table(service);
     let Builds { heads, own, lacks_a_head, .. } = agent.builds(service, program);
-    let lacks_module = lacks_a_head && own.is_none();
-    table.provisional = !standing.has_log() || !standing.may_block || lacks_module;
     if !standing.may_block {
         table.certified.clear();
     }
     let bundles = Vec::from_iter(heads.iter().map(|it| &*it.1));
-    table.tolerated = (!bundles.is_empty() && !lacks_module).then(|| tolerated(&bundles));
-    let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
-    let mut saved = saved.unwrap_or_default();
-    if let Some(unsaved) = lock_mutex(&agent.servers.unsaved).get(service) {
-        Arc::make_mut(&mut saved).extend_as(unsaved);
-    }
-    if lacks_module && standing.has_log() && standing.may_block {
-        // A missing module casts no doubt on what the log has lifted.
-        let saved = Arc::make_mut(&mut saved);
-        saved.certified.retain(|name| !table.revoked.contains(name));
-        saved.observed |= table.observed;
-        saved.observed_names.extend(&table.observed_names);
-    }
-    table.after(&saved)
+    let last = LazyCell::new(|| agent.servers.copies.latest(service));
+    let lacks_head = lacks_a_head && own.is_none();
+    // A missing head casts no doubt on what the log says.
+    table.tolerated = match lacks_head {
+        true => last.tolerated.clone(),
+        false => (!bundles.is_empty()).then(|| tolerated(&bundles)),
+    };
+    table.provisional =
+        !standing.has_log() || !standing.may_block || (lacks_head && table.tolerated.is_none());
+    (if table.provisional { table.after(&last) } else { table }, lacks_head)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -111,7 +113,6 @@ pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
 
 /// Returns whether some table lifts more than its file does. If so, and `may_wait`, it sends nothing.
 fn publish(agent: &Agent, may_wait: bool) -> bool {
-    let standing = agent.standing();
     let linked = || lock_mutex(&agent.servers.linked);
     let kind = |server: &Server| (server.group.service.clone(), server.program);
     let kinds: BTreeSet<_> = linked().values().map(kind).collect();
@@ -122,12 +123,14 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
         posts.insert(kind.clone(), post(name, build));
         cannot_replay.extend((!can_replay(agent, name, build)).then(|| post(name, build)));
     }
-    let table_of =
-        |kind: (String, _)| (kind.clone(), Arc::new(current(agent, &kind.0, Some(kind.1))));
+    let (copies, serial) = (&agent.servers.copies, agent.servers.copies.next_serial());
+    let table_of = |kind: (String, _)| {
+        let (table, lacks_head) = decide(agent, &kind.0, Some(kind.1));
+        (kind, (Arc::new(Edition { serial, table }), lacks_head))
+    };
     let tables: BTreeMap<_, _> = kinds.into_iter().map(table_of).collect();
-    let has_unsaved = tables.iter().any(|((service, _), table)| {
-        let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
-        saved.is_some_and(|saved| table.lifts_more_than(&saved))
+    let has_unsaved = tables.iter().any(|((service, _), (edition, _))| {
+        copies.saved.get(service).is_some_and(|saved| edition.table.lifts_more_than(&saved.table))
     });
     if has_unsaved && may_wait {
         return true;
@@ -138,7 +141,7 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
         let table = tables.get(&kind(server));
         server.detect == Detect::IfChosen
             && !server.is_paused
-            && table.is_some_and(|table| table.tolerated.is_some())
+            && table.is_some_and(|it| it.0.table.tolerated.is_some())
     };
     let eligible = || linked.values().filter(is_eligible);
     let mut election = lock_mutex(&agent.servers.election);
@@ -161,32 +164,22 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
         agent.waker.wake().ok();
     }
     for (id, server) in linked.iter() {
-        let Some(table) = tables.get(&kind(server)) else { continue };
+        let Some((edition, lacks_head)) = tables.get(&kind(server)) else { continue };
         let is_warned = crashed.iter().any(|it| it.1 == id && election.is_chosen(it.0));
         let chosen = is_warned || is_chosen(&election, server);
-        let mut table = table.clone();
-        // Only a module is missing, which a starting server waits for. A running one must obey the log's lifts.
-        let standing = agent.guard.standing_for(&server.group.service, standing);
-        let has_whole_log = standing.has_log() && standing.may_block;
-        if table.provisional && has_whole_log && table.tolerated.is_some() && server.armed.is_some()
-        {
-            Arc::make_mut(&mut table).provisional = false;
+        let mut edition = edition.clone();
+        // A starting server waits for its build's own tolerated faults.
+        if *lacks_head && server.armed.is_none() {
+            Arc::make_mut(&mut edition).table.provisional = true;
         }
-        let news = Some((table, chosen));
-        server.outbox.send_if_modified(|sent| std::mem::replace(sent, news.clone()) != news);
+        server.outbox.send_if_modified(|sent| {
+            let is_news =
+                sent.as_ref().is_none_or(|it| (&it.0.table, it.1) != (&edition.table, chosen));
+            *sent = Some((edition, chosen));
+            is_news
+        });
     }
     has_unsaved
-}
-
-/// Reads the files that an earlier agent wrote. A damaged one counts as absent.
-pub(super) fn load(folder: &Path) -> BTreeMap<String, Arc<Table>> {
-    let read = |file: fs::DirEntry| {
-        let table = Table::decode(&fs::read(file.path()).ok()?)?;
-        let service = file.file_name().into_string().ok()?;
-        // A name that begins with a dot is that of a file which a killed agent was writing.
-        (!service.starts_with('.')).then(|| (service, Arc::new(table)))
-    };
-    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(read).collect()
 }
 
 /// Rewrites each file whose table has changed, until the process ends.
@@ -219,9 +212,9 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
 /// Returns once a server has been linked, or some table's file lacks anything but new signatures.
 async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
-        let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
+        let saved = agent.servers.copies.saved.get(service);
         !awaits_log(agent, service)
-            && saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved))
+            && saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved.table))
     };
     let mut reviews = agent.servers.changed.subscribe();
     while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
@@ -234,16 +227,16 @@ async fn until_urgent(agent: &Agent) {
 /// before then would only delay that.
 pub(super) fn awaits_log(agent: &Agent, service: &str) -> bool {
     let is_plain =
-        |it: &Arc<Table>| it.tolerated.is_some() && it.overridden.is_none() && !it.switched_off;
+        |it: &Table| it.tolerated.is_some() && it.overridden.is_none() && !it.switched_off;
     !agent.standing().has_log()
         && agent.guard.overrides().is_empty()
-        && !lock_mutex(&agent.servers.unsaved).contains_key(service)
-        && lock_mutex(&agent.servers.saved).get(service).is_some_and(is_plain)
+        && agent.servers.copies.unsaved.get(service).is_none()
+        && agent.servers.copies.saved.get(service).is_some_and(|it| is_plain(&it.table))
 }
 
 /// The services that have the head of a native build here, or had one.
 fn services_to_save(agent: &Agent) -> BTreeSet<String> {
-    let mut names: BTreeSet<_> = lock_mutex(&agent.servers.saved).keys().cloned().collect();
+    let mut names = BTreeSet::from_iter(agent.servers.copies.saved.services());
     let is_native = |name: &&str| {
         agent.guard.active_build(name).is_some_and(|it| agent.programs.head(it.module).is_some())
     };
@@ -262,29 +255,31 @@ pub(crate) fn save(agent: &Agent) -> io::Result<()> {
 }
 
 fn save_one(agent: &Agent, service: String) -> io::Result<()> {
-    let table = Arc::new(current(agent, &service, None));
-    let saved = lock_mutex(&agent.servers.saved).get(&service).cloned();
+    let copies = &agent.servers.copies;
+    let edition = copies.issue(|| current(agent, &service, None));
+    let (saved, table) = (copies.saved.get(&service), &edition.table);
     let folder = tables_path(&agent.config.api);
     let file = folder.join(&service);
-    if saved.as_ref() == Some(&table) && file.exists() {
+    if saved.as_ref().is_some_and(|it| it.table == *table) && file.exists() {
         return Ok(());
     }
-    let written = write(&folder, &service, &table, true);
-    written.or_else(|error| overwrite(&file, &table).or(Err(error))).inspect_err(|_| {
+    let written = write(&folder, &service, &edition, true);
+    written.or_else(|error| overwrite(&file, &edition).or(Err(error))).inspect_err(|_| {
         // No table is better than one that blocks what is revoked.
-        if let Some(saved) = saved.filter(|saved| table.lifts_more_than(saved))
-            && overwrite(&file, &Table::clone(&saved).without_lifts_of(&table)).is_err()
+        let cut = |it: &Edition| Edition { table: it.table.clone().without_lifts_of(table), ..*it };
+        if let Some(saved) = saved.filter(|saved| table.lifts_more_than(&saved.table))
+            && overwrite(&file, &cut(&saved)).is_err()
         {
             fs::remove_file(&file).and_then(|()| fs::File::open(&folder)?.sync_all()).ok();
         }
     })?;
-    lock_mutex(&agent.servers.saved).insert(service, table);
+    copies.saved.set(service, edition);
     agent.servers.saves.send_replace(());
     Ok(())
 }
 
 /// Writes a table in the blocks that its file has, which a full disk allows. One that does not fit changes nothing.
-fn overwrite(path: &Path, table: &Table) -> io::Result<()> {
+fn overwrite(path: &Path, table: &Edition) -> io::Result<()> {
     let (file, bytes) = (fs::File::options().write(true).open(path)?, table.encode());
     if bytes.len() as u64 > file.metadata()?.len() {
         fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes.len() as u64)?;
@@ -294,7 +289,7 @@ fn overwrite(path: &Path, table: &Table) -> io::Result<()> {
     file.sync_all()
 }
 
-pub(super) fn write(folder: &Path, service: &str, table: &Table, sync: bool) -> io::Result<()> {
+pub(super) fn write(folder: &Path, service: &str, table: &Edition, sync: bool) -> io::Result<()> {
     // Whatever the umask, those who may use the socket must not be able to replace a table.
     fs::create_dir_all(folder)?;
     fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;

@@ -6,11 +6,9 @@
 use std::sync::Arc;
 use std::{fs, io};
 
-use cordon_native::Table;
 use cordon_native::link::unsaved_path;
 
 use crate::guard::lanes::Lane;
-use crate::locks::lock_mutex;
 use crate::servers::limits::TABLE_SAVE_PAUSE;
 use crate::servers::tables;
 use crate::shared::Agent;
@@ -19,7 +17,7 @@ use crate::shared::Agent;
 pub(super) async fn keep_noting(agent: Arc<Agent>) {
     let lane = Lane::new(1);
     let note_all = || async {
-        let mut services = Vec::from_iter(lock_mutex(&agent.servers.saved).keys().cloned());
+        let mut services = agent.servers.copies.saved.services();
         services.retain(|service| !tables::awaits_log(&agent, service));
         if services.is_empty() {
             return;
@@ -42,20 +40,20 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
 }
 
 fn note(agent: &Agent, service: String) -> io::Result<()> {
-    let table = Arc::new(tables::current(agent, &service, None));
-    let saved = lock_mutex(&agent.servers.saved).get(&service).cloned();
-    let noted = lock_mutex(&agent.servers.unsaved).get(&service).cloned();
-    let folder = unsaved_path(&agent.config.api);
-    let is_behind = |saved: &Table| {
-        table.lifts_more_than(saved) || !table.certified.is_subset(&saved.certified)
-    };
-    if saved.as_deref().is_some_and(is_behind) {
-        if noted.as_ref() != Some(&table) {
-            tables::write(&folder, &service, &table, false)?;
-            lock_mutex(&agent.servers.unsaved).insert(service, table);
+    let copies = &agent.servers.copies;
+    let edition = copies.issue(|| tables::current(agent, &service, None));
+    let (saved, noted) = (copies.saved.get(&service), copies.unsaved.get(&service));
+    let (folder, table) = (unsaved_path(&agent.config.api), &edition.table);
+    let behind = saved.filter(|it| {
+        table.lifts_more_than(&it.table) || !table.certified.is_subset(&it.table.certified)
+    });
+    if let Some(saved) = behind {
+        if noted.is_none_or(|it| it.table != *table || it.serial < saved.serial) {
+            tables::write(&folder, &service, &edition, false)?;
+            copies.unsaved.set(service, edition);
         }
     } else if noted.is_some() {
-        lock_mutex(&agent.servers.unsaved).remove(&service);
+        copies.unsaved.remove(&service);
         fs::remove_file(folder.join(service))?;
     }
     Ok(())

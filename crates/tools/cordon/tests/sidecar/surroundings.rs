@@ -92,3 +92,21 @@ fn a_server_that_its_agent_has_no_room_for_follows_the_saved_table() {
         }
     }
 }
+
+/// An agent that is killed, or whose disk fails, can leave either file behind the other.
+#[test]
+fn a_server_starts_with_the_later_of_the_two_files() {
+    let revoked = Table { revoked: [name(1, 2)].into(), ..certified([]) };
+    for (noted_serial, armed) in [(4, "1 recording"), (6, "0")] {
+        let host = Host::new();
+        let saved = (link::tables_path(&host.api()), 5, certified([name(1, 2)]));
+        for (folder, serial, table) in
+            [saved, (link::unsaved_path(&host.api()), noted_serial, revoked.clone())]
+        {
+            fs::create_dir_all(&folder).unwrap();
+            fs::write(folder.join("depot"), cordon_native::Edition { serial, table }.encode())
+                .unwrap();
+        }
+        assert!(host.start("").ask("armed").starts_with(armed), "{noted_serial}");
+    }
+}
