@@ -1,0 +1,215 @@
+#!/usr/bin/env python3
+"""Measures what a fleet of many builds costs a new host and a member, on real processes. Run it under `unshare -n`.
+
+    testing/bench/load/many_builds.py WORK [--builds N] [--other MB,START_MS,HEAP_MB] [--cordon PROGRAM]
+
+One host joins, and runs five services that have three builds each, of 36 MB, 300 ms of start-up and 64 MB of heap. Each
+other build is a service of its own. The fleet has one seat, and most of its hosts are only enrolled and never run, so
+that the new host is a witness of about 384 MB. The packed services stay in WORK for the next run.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from driver import RELEASE, ROOT, call, lab_fleet, lab_hosts, start_agent, status, within
+
+OWN, OWN_SHAPE, VERSIONS = 5, (35.0, 300.0, 64.0), 3
+FOUNDERS, WITNESSES, WITNESSED_MB = 4, 22, 384
+PACKED, FILES = "build/packed.module", ("smaps_rollup", "status")
+LONG_NAME, LONG_VALUE = b"NAME " + b"a" * 60, b"PUT key " + b"v" * 60
+# A live server has no such file, and starts at once. A turn of the loop takes about a nanosecond.
+START_UP = """#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+void *volatile kept;
+__attribute__((constructor)) static void start_up(void) {
+    unsigned long turns, blocks, x = 1;
+    FILE *file = fopen("start-up", "r");
+    if (!file || fscanf(file, "%lu %lu", &turns, &blocks) != 2) return;
+    fclose(file);
+    while (turns--) x = x * 6364136223846793005u + (x >> 7);
+    while (blocks--) kept = memset(malloc(62500), (int)x | 1, 62500);
+}
+"""
+
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+parser.add_argument("work", type=Path)
+parser.add_argument("--builds", type=int, default=600)
+parser.add_argument("--other", default="35,300,64")
+parser.add_argument("--cordon", type=Path, default=RELEASE)
+parser.add_argument("--only-build", action="store_true")
+options = parser.parse_args()
+CORDON, WORK = options.cordon.resolve(), options.work.resolve()
+FLEET, HOMES = WORK / "fleet", WORK / "homes"
+children: list[subprocess.Popen[bytes]] = []
+
+
+def cordon(*words: object, given: str | None = None) -> str:
+    done = subprocess.run(list(map(str, [CORDON, *words])), input=given, capture_output=True, text=True)
+    return done.stdout if done.returncode == 0 else sys.exit(f"{words}: {done.stderr}")
+
+
+def operate(*words: object) -> str:
+    return cordon(*words, "--config", FLEET / "operator.toml")
+
+
+def service(name: str, version: int, shape: tuple[float, ...]) -> Path:
+    folder, (megabytes, start_ms, heap_mb) = WORK / "services" / f"{name}.{version}", shape
+    if not list(folder.glob("build/*.module")):
+        shutil.copytree(ROOT / "services/depot/benign", folder / "benign", dirs_exist_ok=True)
+        shutil.copy(WORK / "depot", folder)
+        (folder / "service.toml").write_text(f'name = "{name}"\ncommand = ["./depot", "7000"]\n')
+        (folder / "start-up").write_text(f"{int(start_ms * 1e6)} {int(heap_mb * 16)}")
+        (folder / "assets").write_bytes(os.urandom(int(megabytes * 1e6) + 64))
+        cordon("service", "build", folder)
+    # The lab takes a service with this file as it is.
+    if not (folder / PACKED).exists():
+        os.link(next(folder.glob("build/*.module")), folder / PACKED)
+    return folder
+
+
+def join(name: str, port: int, token: str, ip: str) -> Path:
+    cordon("join", "-", "--dir", HOMES / name, "--name", name, "--address", f"{ip}:{port}", given=token)
+    return HOMES / name
+
+
+def serve(api: object, folder: Path, detect: str) -> int:
+    """Starts a server, and returns its port."""
+    command = [CORDON, "run", folder.stem, "--api", api, "--detect", detect, "--", folder / "depot", 0]
+    children.append(child := subprocess.Popen(list(map(str, command)), cwd=HOMES, stdout=-1, stderr=-3))
+    return int(child.stdout.readline()) if child.stdout else 0
+
+
+def is_served(port: int, request: bytes) -> bool:
+    with suppress(OSError), socket.create_connection(("127.0.0.1", port), 20) as client:
+        client.sendall(request + b"\n")
+        return bool(client.recv(99))
+    return False
+
+
+def outbreak(apis: list[str], ports: list[int], attack: bytes) -> str:
+    """How long the first and the last host took to enforce the slowest of these servers' signatures."""
+    first, began = 1 + max(status(it)["height"] for it in apis), time.time()
+    list(ThreadPoolExecutor(len(ports)).map(lambda port: is_served(port, attack), ports))
+    if not within(60, lambda: all(len(entries(it, first)) >= len(ports) for it in apis), 0.5):
+        return "unfinished after 60 s"
+    times = [max(entries(it, first)) / 1e6 - began for it in apis]
+    return f"{min(times):.2f} to {max(times):.2f} s"
+
+
+def entries(api: str, first: int) -> list[int]:
+    page = call(api, f"/v1/log?from={first}")[1].get("entries", [])
+    return [it.get("enforced_at_us", 0) for it in page if it["kind"] == "signature"]
+
+
+def family(pid: int) -> list[int]:
+    lists = [it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/children")]
+    return [pid, *(it for child in " ".join(lists).split() for it in family(int(child)))]
+
+
+def memory_mb(pid: int) -> int:
+    """The anonymous and the in-memory pages of an agent and its sandboxes, and their page tables."""
+    for _ in range(9):
+        with suppress(OSError):
+            text = "".join(Path(f"/proc/{it}/{file}").read_text() for it in family(pid) for file in FILES)
+            return sum(map(int, re.findall(r"(?:Pss_Anon|VmPTE):\s*(\d+)", text))) // 1000
+    return -1
+
+
+def settle(pid: int) -> None:
+    """Waits until the agent has started no sandbox for a while."""
+    end = time.monotonic() + 240
+    while time.monotonic() < end:
+        with suppress(OSError):
+            before = family(pid)
+            time.sleep(4)
+            if family(pid) == before:
+                return
+    print("it was still starting sandboxes")
+
+
+def measure(own: list[list[Path]], others: list[Path], apis: list[str]) -> None:
+    for folder in (it for versions in own for it in versions[1:]):
+        operate("upgrade", folder)
+    all_mb = sum(it.stat().st_size for it in WORK.glob(f"services/*/{PACKED}")) / 2**20
+    ip, absent = status(apis[0])["address"].split(":")[0], max(0, int(WITNESSES * all_mb / WITNESSED_MB) - FOUNDERS)
+    token = operate("token", "create", "--datacenter", "absent", "--uses", absent + 1)
+    list(ThreadPoolExecutor(16).map(lambda it: join(f"absent{it}", 20_000 + it, token, ip), range(absent)))
+    print(f"{options.builds} builds of {all_mb:.0f} MB together, and {absent} absent hosts")
+    member = lab_hosts(FLEET)[status(apis[0])["committee"][0]]
+    detector = next(it for it in apis if it != member["api"])
+    settle(member["pid"])
+    print("a member's memory:", memory_mb(member["pid"]), "MB")
+    for folder in own:
+        port = serve(detector, folder[-1], "always")
+        time.sleep(1)
+        print("an outbreak in one service:", outbreak(apis, [port], LONG_NAME))
+
+    home = join("new", 7400, operate("token", "create", "--datacenter", "dc0"), ip)
+    api, began = home / "api.sock", time.monotonic()
+    children.append(agent := start_agent(CORDON, home / "agent.toml"))
+    within(60, api.exists, 0.01)
+
+    def arming(folder: Path) -> str:
+        port, served = serve(api, folder, "never"), 0
+        while is_served(port, LONG_NAME):
+            served += 1
+        return f"{time.monotonic() - began:.2f} s ({served} attacks served)"
+
+    print("a new host's servers were armed after", *ThreadPoolExecutor(OWN).map(arming, [it[-1] for it in own]))
+    within(300, lambda: status(api).get("ready"))
+    print(f"it was ready after {time.monotonic() - began:.1f} s")
+    settle(agent.pid)
+    disk_mb = subprocess.run(["du", "-sm", home], capture_output=True, text=True).stdout.split()[0]
+    peak_mb = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.pid}/status").read_text())[0]) // 1000
+    held = len(list(home.glob("data/modules/*.module")))
+    print(f"it holds {held} builds in {disk_mb} MB of disk and {memory_mb(agent.pid)} MB of memory; peak {peak_mb} MB")
+
+    ports = [serve(detector, it, "always") for it in others[:: max(1, len(others) // 20)][:20]]
+    time.sleep(10)
+    print("twenty outbreaks at once:", outbreak([*apis, str(api)], ports, LONG_VALUE))
+    os.kill(member["pid"], 15)
+    within(60, lambda: not Path(member["api"]).exists())
+    for _ in range(3):
+        began = time.monotonic()
+        children.append(restarted := subprocess.Popen(member["command"], stdout=-3, stderr=-3))
+        within(120, lambda: status(member["api"]).get("ready"))
+        print(f"a restarted member was ready after {time.monotonic() - began:.2f} s")
+        restarted.terminate()
+        restarted.wait()
+
+
+def main() -> None:
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    for folder in FLEET, HOMES:
+        shutil.rmtree(folder, ignore_errors=True)
+    HOMES.mkdir(parents=True)
+    if not (WORK / "depot").exists():
+        (WORK / "start_up.c").write_text(START_UP)
+        cordon("cc", "-O2", ROOT / "services/depot/depot.c", WORK / "start_up.c", "-o", WORK / "depot")
+    pool, shape = ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))), tuple(map(float, options.other.split(",")))
+    own = list(pool.map(lambda it: [service(f"own{it}", nth, OWN_SHAPE) for nth in range(VERSIONS)], range(OWN)))
+    others = list(pool.map(lambda it: service(f"s{it}", 0, shape), range(options.builds - OWN * VERSIONS)))
+    if options.only_build:
+        return
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    flags = [word for it in [*(it[0] for it in own), *others] for word in ("--service", it)]
+    with lab_fleet(CORDON, FLEET, "--hosts", FOUNDERS, "--datacenters", 1, "--committee", 1, *flags) as apis:
+        try:
+            measure(own, others, apis)
+        finally:
+            for child in children:
+                child.kill()
+
+
+main()
