@@ -20,7 +20,7 @@ impl Host {
             voting: self.startup.has_earlier_vote(cx) || member.is_some_and(Member::has_voted),
             paused: waiting.is_some() || self.lacks_a_sandbox(),
             overridden: self.health.overridden,
-            fetching: !self.storage.modules.has_all(cx),
+            fetching: !self.storage.modules.has_all(),
             isolated: self.standing().is_isolated(),
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
@@ -116,7 +116,7 @@ impl Host {
             Some(NotReady::Removed)
         } else if !self.startup.is_ready() {
             Some(NotReady::CatchingUp)
-        } else if self.needs().keys().any(|name| self.build_in_use(name).is_none()) {
+        } else if !self.storage.modules.can_use_all(cx!(self)) {
             Some(NotReady::NoModule)
         } else {
             None

@@ -109,6 +109,9 @@ pub(crate) struct Modules {
     /// The live modules that are not on the disk, and of which this host has the head and needs no more.
     absent: BTreeMap<Digest, Module>,
     needs: Needs,
+    /// The services that the host needs, and of which it lacks some live build. Every turn asks about those, and
+    /// looking through hundreds of builds would take longer than the rest of the turn.
+    incomplete: BTreeSet<String>,
     /// Since when each loaded, live module has been of no use, and when that was last looked at.
     spare_since: BTreeMap<Digest, Time>,
     spares_reviewed: Time,
@@ -133,8 +136,18 @@ impl Modules {
     }
 
     /// Whether the host has every live module that it needs.
-    pub fn has_all(&self, cx: Context) -> bool {
-        live(cx).all(|module| self.has(module.digest) || self.needs.of(&module.name).is_none())
+    pub fn has_all(&self) -> bool {
+        self.incomplete.is_empty()
+    }
+
+    /// Whether each service that the host needs has a [build in use](Self::build_in_use).
+    pub fn can_use_all(&self, cx: Context) -> bool {
+        self.incomplete.iter().all(|name| self.build_in_use(cx, name).is_some())
+    }
+
+    fn find_incomplete(&mut self, cx: Context) {
+        let lacking = live(cx).filter(|it| !self.has(it.digest) && self.needs.of(&it.name).is_some());
+        self.incomplete = lacking.map(|it| it.name.clone()).collect();
     }
 
     pub fn wants_any(&self) -> bool {
@@ -184,6 +197,7 @@ impl Modules {
     /// Call this after every input. It begins to fetch the modules that have come to be needed.
     pub fn follow_needs(&mut self, cx: Context, out: &mut Vec<Action>) {
         if self.needs.review(cx) {
+            self.find_incomplete(cx);
             let is_needed = |_: &Digest, it: &mut Module| self.needs.of(&it.name).is_some();
             for (_, module) in Vec::from_iter(self.absent.extract_if(.., is_needed)) {
                 self.look_for(&module, None, out);
@@ -197,8 +211,8 @@ impl Modules {
     }
 
     /// Call this after every input, once the host has caught up.
-    pub fn on_ready(&mut self, cx: Context) {
-        self.has_had_all = self.has_had_all || self.has_all(cx);
+    pub fn on_ready(&mut self) {
+        self.has_had_all |= self.has_all();
     }
 
     /// The build on which to check the service's requests. There is none until the host has all its builds. One
@@ -341,12 +355,14 @@ impl Modules {
         } else {
             self.wanted.remove(&digest);
         }
+        self.find_incomplete(cx);
     }
 
     pub fn on_damaged(&mut self, cx: Context, digest: Digest, out: &mut Vec<Action>) {
         if !self.loading.contains_key(&digest) && self.loaded.remove(&digest).is_some() {
             out.push(Action::UnloadModule(digest));
             live(cx).filter(|it| it.digest == digest).for_each(|it| self.look_for(it, None, out));
+            self.find_incomplete(cx);
         }
     }
 
