@@ -146,7 +146,8 @@ impl Modules {
     }
 
     fn find_incomplete(&mut self, cx: Context) {
-        let lacking = live(cx).filter(|it| !self.has(it.digest) && self.needs.of(&it.name).is_some());
+        let lacking =
+            live(cx).filter(|it| !self.has(it.digest) && self.needs.of(&it.name).is_some());
         self.incomplete = lacking.map(|it| it.name.clone()).collect();
     }
 

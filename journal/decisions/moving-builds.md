@@ -1,0 +1,49 @@
+# Moving builds
+
+A host fetches a build as a QUIC stream, with `quinn-proto`, and writes each checked chunk straight to its disk. We use the library for everything but congestion control, since its Cubic and BBR both make votes wait behind the build. Requests for chunks remain to find a holder, to fetch a head, and for hosts of 0.3.0.
+
+## The problem
+
+Builds came in chunks of 32 KB over the link, through the engine's thread. A host served each member at 4 MB/s and all others at 16 MB/s together, and a download kept 1 MB in flight. It was in memory until it was whole, and was then read whole twice more. Enrolling 200 MB among eight hosts took 96 s.
+
+## The design
+
+| Question | Options | Choice |
+|---|---|---|
+| Where QUIC runs | In the engine, or on a thread that every agent has | Neither. Each stream has a thread and a socket while it lasts. An idle host pays nothing, and a disk that hangs holds up no vote |
+| Which port | A second one, or two that are chosen at random and punch a hole | The host's own. The engine sees a stream's first datagram, and opens a connected socket on that port, as it does for members |
+| Who dials | The host that wants the build | The holder. An operator has no port that hosts can reach |
+| Authentication | Certificates for the identity keys, or a `Session` of our own with the link's key | A ticket that travels over the link, and from which both ends derive one TLS key. A stranger cannot even start a handshake, and we wrote no cryptography |
+| Who chooses the holder | A new exchange | Whoever has just sent a true chunk. So a holder of 0.3.0, a firewall or a refused thread only leaves the old path running |
+
+A host passes a build on while it arrives. A stream that brings under 4 MB/s is offered to other holders about once a second, so a liar that answers first and then trickles costs one such turn. An operator streams to four members at first, and the rest get it from those.
+
+**This did not remove the old path, as we had hoped.** Every host fetches every head, which is too small to be worth a handshake. A deploy during a rolling upgrade needs chunks in both directions, and so does a host whose disk is full. The simulator has no streams, and so tests the slower path.
+
+## Congestion control
+
+`testing/bench/load/moving.py link` has one restarted host fetch from another, through the kernel's token bucket. The time includes the agent's start, about 0.4 s. A small datagram goes through the same queue every 5 ms. Each cell has the seconds, and the ms that 95% of those waited at most.
+
+LINKS
+
+The old path was a release build and the others were debug builds, all on two cores of an overloaded machine. So only large differences count.
+
+- **Cubic** fills whatever queue there is, and takes each random loss for congestion.
+- **BBR** in this library is marked as experimental. It stands losses, and filled the queues as Cubic did.
+- **Ours** is about 70 lines behind the library's `Controller`. Once a round trip it sizes the window for 4 ms of queue, and it takes only a loss of over 3% for congestion.
+
+Our first version grew by an eighth in each round once it had seen a queue. A thread that waits for its core looks like a queue, so at 80 ms it took 4.8 s where Cubic took 2.6. The step now doubles while no queue shows.
+The commit "Try the library's Cubic and BBR for streams" has the switch. We did not measure how a stream shares a link with TCP. It should yield, down to 1 MB/s.
+
+## Moving a file once
+
+| Option | Verdict |
+|---|---|
+| The holder lists the build's files | The list is not proved, and the holder must know the format |
+| Align files with chunks, and compare the chunks' hashes | BLAKE3's subtrees depend on their offset |
+| A list before the contents | It takes several round trips to find, behind the head |
+| **Compress each large file by itself, and list those at the build's end** | Chosen. The last two chunks can be checked first. A decoder skips the list and joins the frames, so 0.3.0 runs such a build |
+
+The files are also compressed in parallel now. An executable that changes at all is sent whole.
+
+ENROL
