@@ -75,6 +75,8 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [Who holds a build](holding-builds.md): its own hosts, a share of witnesses and the eligible hosts. Arming takes only its first chunks.
+- [Moving builds](moving-builds.md): QUIC streams straight to disk, with a congestion controller that keeps queues short.
+- [One owner for a table](one-owner-for-a-table.md): copies of a server's table are put in order by a serial number, and never merged.
 - [Warm sandboxes](warm-sandboxes.md): one budget decides which keep running, and they start one at a time at a low priority.
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
 - [Bytes outside an object](unknown-bytes.md): a harness follows them bit by bit, so a plain `allow` is a proof and no guess.

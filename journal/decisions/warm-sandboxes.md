@@ -27,7 +27,7 @@ One budget of memory, process ids and descriptors decides which sandboxes keep r
 
 A sandbox without room for its program keeps its namespaces if it can, since the kernel makes those under locks that the whole machine shares. For the same reason they are made at the agent's starting niceness, and only the program's start-up runs 10 lower. An agent that may not raise its priority again lowers nothing.
 
-The copy of the tallies that survives a kill was written at once after each detection or blocked request. It is now written 300 ms later, behind the engine. That is after most outbreaks, and a burst shares one write. A kill can lose those 300 ms of counts. Records of stopped attacks are still copied at once.
+The copy of the tallies that survives a kill was for a while written 300 ms after each change, to keep it out of an outbreak, and a kill lost those counts. It is written at once again. Only a detection's count waits, until the detection has its answer, since that is when the fleet no longer waits for this host. A mapped file would lose nothing at all, but a full or hung disk could then stop the engine.
 
 ## Measured
 
@@ -59,4 +59,21 @@ Every use of the code cache made its folder again, which locks the parent even i
 | After | 18 | 492 | 7.6 | `log_deadline` |
 | After | 0 | 216 | 2.8 | None |
 
-A background start that holds a shared lock at a low priority may hold up other hosts' replays. A comparison with 0.3.0 on a quiet machine is still to be made.
+On a quiet machine, three runs each of 0.3.0 and of that program kept every promise, and none was slow to start.
+
+### What they waited for
+
+We ran the demo with 300 hosts on two cores while other programs saturated the disk, and listed where each thread slept. The start took 133 s again.
+
+| Threads | Waited in | Because |
+|---|---|---|
+| 223, at niceness 10 | `truncate` | Every host rewrote one shared note of the program's cost after its first start. Truncating a file waits for the disk with its inode locked, and a replay that started a sandbox wrote that note too |
+| 110 | `flock` | One lock covered the whole cache. Each host that had seen a copy missing then took it exclusively, in turn |
+| 163 | `clone`, for a child that makes namespaces | Every host started every sandbox as soon as it was ready |
+
+So it was priority inversion, and `mkdir` was not among the calls. The slow start itself was mostly the disk: about 600 more threads waited for their stores' syncs.
+
+- **A start from a whole copy now takes no exclusive lock, and writes nothing.** A copy is written under a lock of its own, and all who waited go on together. A test holds both locks, and starts a sandbox.
+- **Hosts that share a cache take turns** for starts in the background, with half as many at once as there are cores. Members and detectors do not wait. "One or two at a time" had been a rule for each host, and a machine of the lab has hundreds.
+
+At 40,000 hosts the kernel's share before the first outbreak was 7%, against 3% in 0.3.0, with about 500 runnable threads on a machine. That fits these starts, which 0.3.0 did not make. Turns shorten the queues, and do not make the work less.

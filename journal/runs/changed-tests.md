@@ -1113,3 +1113,9 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | `power-cut-full-log` makes its backlog with `hurry`, which now also lets up to 250 entries of earlier waves be unlogged when the next begins. The backlog took 260 s among 40,000 hosts. It has the same entries and at least as many blocks as it asks for, and the power cut is unchanged | Awaiting a second reader. Its blocks may be fewer and larger |
+
+## Serial numbers in tables
+
+| Change | Verdict |
+|---|---|
+| The audit's wait for saved tables compares the hosts' files without their last 40 bytes, which are each host's own serial number and the checksum | Awaiting a second reader |
