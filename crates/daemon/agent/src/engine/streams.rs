@@ -85,7 +85,7 @@ impl Engine {
             .and_then(|it| it.admit(now, (to, is_awaited), module));
         let Some(place) = place else { return };
         let (local, conditions) = (self.net.own_address(), self.net.conditions(to));
-        spawn(if is_awaited { Urgency::Check } else { Urgency::Background }, move || {
+        spawn(urgency(is_awaited), move || {
             let _place = place;
             let socket = UdpSocket::bind((local.ip(), 0))?;
             socket.connect(address)?;
@@ -97,7 +97,7 @@ impl Engine {
         });
     }
 
-    pub(super) fn on_dial(&mut self, source: SocketAddr, dial: Vec<u8>) {
+    pub(super) fn on_dial(&mut self, host: &Host, source: SocketAddr, dial: Vec<u8>) {
         let (now, agent) = (self.now(), self.agent.clone());
         let Streams { tickets, incoming, .. } = &mut self.state.streams;
         tickets.retain(|it| now < it.1 + TICKET_LASTS);
@@ -111,7 +111,7 @@ impl Engine {
             incoming.get(&wanted.module.digest).and_then(Weak::upgrade).unwrap_or_default();
         incoming.insert(wanted.module.digest, Arc::downgrade(&newest));
         let (socket, conditions) = (self.net.connect(source), self.net.conditions(wanted.holder));
-        spawn(Urgency::Check, move || {
+        spawn(urgency(host.chain().committee().has(host.id())), move || {
             let outcome =
                 receive(&agent, (path(socket?, conditions)?, ticket, &dial), &wanted, &newest);
             let (digest, holder) = (wanted.module.digest, wanted.holder);
@@ -166,6 +166,11 @@ fn receive(
 fn path(socket: UdpSocket, conditions: Option<Conditions>) -> io::Result<Path> {
     crate::net::buffers::enlarge_buffers(&socket, cordon_stream::SOCKET_BUFFER_BYTES)?;
     Path::new(socket, conditions)
+}
+
+/// Another host is waiting in either case. In the background, a stream would all but stop on a full machine.
+fn urgency(is_for_committee: bool) -> Urgency {
+    if is_for_committee { Urgency::Usual } else { Urgency::Check }
 }
 
 /// If a stream fails, or the system refuses its thread, the build comes in chunks or from another holder.
