@@ -37,10 +37,15 @@ def build(cordon: Path, folder: Path, megabytes: int) -> None:
     if not folder.exists():
         shutil.copytree(ROOT / "services/depot/benign", folder / "benign")
         run(cordon, "cc", "-O1", ROOT / "services/depot/depot.c", "-o", folder / "depot")
-        (folder / "service.toml").write_text('name = "large"\ncommand = ["./depot", "7000"]\n')
+        (folder / "service.toml").write_text(f'name = "{folder.name}"\ncommand = ["./depot", "7000"]\n')
         (folder / "assets").write_bytes(os.urandom(megabytes * 10**6))
     (folder / "version").write_text(str(time.time()))
     run(cordon, "service", "build", folder)
+
+
+def small(cordon: Path, work: Path) -> Path:
+    build(cordon, work / "small", 0)
+    return work / "small"
 
 
 def modules(data: str) -> list[Path]:
@@ -68,9 +73,9 @@ def probe(delays_ms: list[float], is_over: threading.Event) -> None:
 
 def link(cordon: Path, work: Path, numbers: list[float]) -> None:
     megabytes, mbit, rtt_ms, queue_ms, loss = numbers
-    flags = "--hosts", 2, "--datacenters", 2, "--committee", 1, "--wan-rtt", f"{rtt_ms:.0f}ms"
+    flags = "--service", small(cordon, work), "--hosts", 2, "--datacenters", 2, "--committee", 1
     build(cordon, work / "large", int(megabytes))
-    with lab_fleet(cordon, work / "fleet", *flags) as apis:
+    with lab_fleet(cordon, work / "fleet", *flags, "--wan-rtt", f"{rtt_ms:.0f}ms") as apis:
         run(cordon, "enrol", work / "large", "--config", work / "fleet/operator.toml")
         host = lab_hosts(work / "fleet")[1 - call(apis[0], "/v1/status")[1]["committee"][0]]
         within(120, lambda: modules(host["data"]))
@@ -113,7 +118,8 @@ def agents_of(command: list[str]) -> list[Path]:
 
 def enrol(cordon: Path, work: Path, numbers: list[float]) -> None:
     megabytes, hosts, seats = map(int, numbers)
-    with lab_fleet(cordon, work / "fleet", "--hosts", hosts, "--committee", seats) as apis:
+    flags = "--service", small(cordon, work), "--hosts", hosts, "--committee", seats
+    with lab_fleet(cordon, work / "fleet", *flags) as apis:
         folders = [it["data"] for it in lab_hosts(work / "fleet")]
         for count, verb in enumerate(["enrol", "upgrade"], 1):
             began = time.monotonic()

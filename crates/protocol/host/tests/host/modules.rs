@@ -263,4 +263,7 @@ fn a_quick_stream_replaces_the_chunks_and_a_slow_one_is_taken_over() {
         let (took, _) = time_to_stream(|peer| if correct.contains(&peer) { 3000 } else { lie });
         assert!(took < Time::from_secs(15), "{lie}: {took:?}");
     }
+    // A stream's thread may get hardly any time on a full machine, where the engine still serves chunks.
+    let (took, _) = time_to_stream(|_| 5);
+    assert!(took < Time::from_secs(30), "{took:?}");
 }

@@ -3,12 +3,13 @@
 //! While a stream is quick, the host asks for no chunks. Otherwise it does so as if there were none, and the first
 //! holder to answer may take the stream over. So a holder that lies, or is too old to stream, costs little.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{HostId, Time};
 
 use crate::limits::{
-    STREAM_ANSWER_MARGIN, STREAM_CREDIT_PER_CHUNK, STREAM_GRACE, STREAM_HOLDER_RESTS,
+    MODULE_CREDIT_PER_CHUNK, STREAM_ANSWER_MARGIN, STREAM_CREDIT_PER_CHUNK, STREAM_GRACE,
+    STREAM_HOLDER_RESTS,
 };
 
 pub(super) struct Streams {
@@ -18,6 +19,8 @@ pub(super) struct Streams {
     pub extent: u32,
     current: Option<Current>,
     next_ask: Time,
+    /// The holders that have been asked, and whose streams have not begun.
+    asked: BTreeSet<HostId>,
     /// The holders that may not be asked again before some time. Each has answered, so they are few.
     resting: BTreeMap<HostId, Time>,
 }
@@ -26,14 +29,21 @@ struct Current {
     holder: HostId,
     /// Until then no chunk is asked for. For a while after that, only other holders are asked.
     trusted_until: Time,
-    /// Whether it has brought anything since it last had its grace.
-    has_advanced: bool,
+    /// How many chunks it has brought since it last had its grace.
+    brought: u32,
 }
 
 impl Streams {
     pub fn new(round_trip: Time) -> Self {
-        let (current, next_ask, resting) = Default::default();
-        Self { patience: round_trip + STREAM_ANSWER_MARGIN, extent: 0, current, next_ask, resting }
+        let (current, next_ask, asked, resting) = Default::default();
+        Self {
+            patience: round_trip + STREAM_ANSWER_MARGIN,
+            extent: 0,
+            current,
+            next_ask,
+            asked,
+            resting,
+        }
     }
 
     pub fn holder(&self) -> Option<HostId> {
@@ -45,8 +55,8 @@ impl Streams {
         let grace = self.grace();
         let current = self.current.as_mut()?;
         if now >= current.trusted_until + 2 * self.patience {
-            // No other holder has done better, so the link itself may be slow.
-            if std::mem::take(&mut current.has_advanced) {
+            // No other holder has done better, so the link itself may be slow. If it is very slow, chunks may do better.
+            if MODULE_CREDIT_PER_CHUNK * std::mem::take(&mut current.brought) >= grace {
                 current.trusted_until = now + grace;
             } else {
                 self.end(now);
@@ -69,6 +79,7 @@ impl Streams {
             && !self.resting.contains_key(&holder);
         if may_ask {
             self.next_ask = now + self.patience;
+            self.asked.insert(holder);
             self.resting.insert(holder, now + 3 * self.patience);
         }
         may_ask
@@ -78,14 +89,16 @@ impl Streams {
     pub fn on_progress(&mut self, now: Time, holder: HostId, extent: u32) -> u32 {
         let (new, most) = (extent.saturating_sub(self.extent), now + self.grace());
         self.extent += new;
-        if self.holder() != Some(holder) {
+        if self.asked.remove(&holder) {
             self.end(now);
+            self.current = Some(Current { holder, trusted_until: most, brought: 0 });
         }
-        let begun = Current { holder, trusted_until: most, has_advanced: false };
-        let current = self.current.get_or_insert(begun);
-        current.has_advanced |= new > 0;
-        // Credit counts from the end of the last, or a trickle of chunks would keep the others from being asked.
-        current.trusted_until = (current.trusted_until + STREAM_CREDIT_PER_CHUNK * new).min(most);
+        if let Some(current) = self.current.as_mut().filter(|it| it.holder == holder) {
+            current.brought += new;
+            // Credit counts from the end of the last, or a trickle of chunks would keep the others from being asked.
+            current.trusted_until =
+                (current.trusted_until + STREAM_CREDIT_PER_CHUNK * new).min(most);
+        }
         new
     }
 
