@@ -145,7 +145,10 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
 /// Like [`load_roster`], but uses a copy and a summary in the code cache, which the agents of a machine share.
 pub fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
     let copy = TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?;
-    let summarize = |bytes: Vec<u8>| {
+    let summarize = |file: &mut dyn std::io::Read| {
+        let mut bytes = Vec::new();
+        // A part of the file is no roster, and gives no summary.
+        _ = file.read_to_end(&mut bytes);
         Ok(Roster::read(bytes.into()).map_or(Vec::new(), |it| it.summary().into()))
     };
     // The notes beside a copy are named by its original's digest alone, so the two need different folders.
