@@ -24,7 +24,15 @@ A host passes a build on while it arrives. A stream that brings under 4 MB/s is 
 
 `testing/bench/load/moving.py link` has one restarted host fetch from another, through the kernel's token bucket. The time includes the agent's start, about 0.4 s. A small datagram goes through the same queue every 5 ms. Each cell has the seconds, and the ms that 95% of those waited at most.
 
-LINKS
+| MB | Mbit/s | Round trip, ms | Queue, ms | Loss | The link's limit, s | Chunks | Cubic | BBR | Ours |
+|---|---|---|---|---|---|---|---|---|---|
+| 101 | 1,000 | 2 | 20 | | 0.9 | 7.1, 0.1 | 2.3, 11 | 1.3, 10 | 1.3, 7 |
+| 41 | 100 | 80 | 100 | | 3.5 | 6.1, 43 | 5.4, 47 | 5.3, 92 | 5.9, 6 |
+| 11 | 20 | 20 | 100 | | 4.7 | 6.0, 83 | 5.0, 87 | 5.1, 95 | 5.0, 8 |
+| 41 | 1,000 | 80 | 20 | 1% | 0.4 | 4.9, 0.1 | Over 40 | 2.6, 0.1 | 2.4, 3 |
+| 101 | 1,000 | 80 | 20 | | 0.9 | 10.2, 0.2 | 2.6, 8 | 3.1, 7 | 4.8, 0.5 |
+
+These are single runs, with our first controller. The receiving agent's peak memory for 101 MB fell from 217 MB to under 40.
 
 The old path was a release build and the others were debug builds, all on two cores of an overloaded machine. So only large differences count.
 
@@ -33,6 +41,7 @@ The old path was a release build and the others were debug builds, all on two co
 - **Ours** is about 70 lines behind the library's `Controller`. Once a round trip it sizes the window for 4 ms of queue, and it takes only a loss of over 3% for congestion.
 
 Our first version grew by an eighth in each round once it had seen a queue. A thread that waits for its core looks like a queue, so at 80 ms it took 4.8 s where Cubic took 2.6. The step now doubles while no queue shows.
+It was worse when the sender ran in the background on a full core: 41 MB took over 80 s, while the host asked for no chunks since it had no other holder. Streams now run at the servers' priority, and one that brings under 0.5 MB/s no longer keeps the chunks from coming.
 The commit "Try the library's Cubic and BBR for streams" has the switch. We did not measure how a stream shares a link with TCP. It should yield, down to 1 MB/s.
 
 ## Moving a file once
@@ -46,4 +55,4 @@ The commit "Try the library's Cubic and BBR for streams" has the switch. We did 
 
 The files are also compressed in parallel now. An executable that changes at all is sent whole.
 
-ENROL
+Among eight hosts with four seats, `moving.py enrol 200 8 4` took 16.7 and 11.5 s in two runs, with its packing. Each host received 209 MB. An upgrade with the same large file took 14.3 and 9.0 s, and each received 7 MB. The streams were 14% of the processor time, and packing was most of it.
