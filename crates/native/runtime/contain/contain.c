@@ -184,13 +184,15 @@ static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
     return !cordon_is_wound_down() && cordon_padding_absorbs(fault, is_last_resort);
 }
 
-/* A program may ask a back end again if its connection breaks, and so meet the fault again and again. */
+/* A program may ask a back end again if its connection breaks, and so meet the fault again and again. Or other clients may share
+ * that connection. So every second fault runs on, unless the last failure has shown neither. */
 static void spare_back_end_in_turn(const struct cordon_fault *fault) {
     static __thread uint64_t last_site;
     struct undo *undo = &cordon_undo;
     if (!cordon_log.valid || undo->checkpoint.kind != AT_READ || owner()->verdict != UNJUDGED || !has_role(owner()->descriptor, ROLE_BACK_END)) return;
-    if (last_site == fault->site) cordon_set_verdict(CLEARED);
-    last_site = last_site == fault->site ? 0 : fault->site;
+    const bool spares = last_site == fault->site && !cordon_failure_cost_only_asker();
+    if (spares) cordon_set_verdict(CLEARED);
+    last_site = spares ? 0 : fault->site;
 }
 
 static void try_failing_last_reader(const struct cordon_fault *fault) {

@@ -16,6 +16,12 @@ static uint64_t question_count;
 /* The number of the question whose answer has just been failed, until the thread reads, waits or asks again. */
 static __thread uint64_t failed_question;
 
+/* What the thread's last failed answer has cost, up to its next read or wait. */
+static __thread struct cost {
+    uint32_t asker;
+    bool is_open, has_given_up_asker, has_done_more;
+} cost;
+
 static void earn(int *account, int count) {
     if (__atomic_load_n(account, __ATOMIC_RELAXED) < FAILURES_MAX) __atomic_add_fetch(account, count, __ATOMIC_RELAXED);
 }
@@ -36,6 +42,7 @@ static struct descriptor *still_waiting(struct asker asker) {
 void cordon_note_request(int descriptor) {
     struct descriptor *source = cordon_descriptor(descriptor);
     failed_question = 0;
+    cost.is_open = false;
     latest = is_client(source) ? (struct asker){descriptor, source->connection, source->replies} : (struct asker){0};
     if (is_client(source)) note_traffic(), source->question = __atomic_load_n(&question_count, __ATOMIC_RELAXED) + 1;
 }
@@ -46,6 +53,7 @@ void cordon_note_question(struct descriptor *back_end) {
     latest = (struct asker){0};
     back_end->question = __atomic_add_fetch(&question_count, 1, __ATOMIC_RELAXED);
     failed_question = 0;
+    cost.has_done_more |= cost.is_open;
 }
 
 /* A question that was queued for a later turn is nobody's. But if the program reacts to its failure by giving up a request
@@ -55,6 +63,7 @@ void cordon_note_request_over(struct descriptor *client) {
     const bool is_given_up = client->question && client->question <= failed_question;
     if (client->has_lost_answer || is_given_up) earn(&earned_by_giving_up, client->has_lost_answer ? FAILURES_PER_CALL : 1);
     if (is_given_up) failed_question = 0;
+    if (cost.is_open) *(client->connection == cost.asker ? &cost.has_given_up_asker : &cost.has_done_more) = true;
     client->question = 0;
     client->has_lost_answer = false;
     client->replies++;
@@ -77,11 +86,14 @@ bool cordon_may_fail_back_end(void) {
            __atomic_fetch_sub(&earned_by_traffic, 1, __ATOMIC_RELAXED) > 0;
 }
 
+bool cordon_failure_cost_only_asker(void) { return cost.has_given_up_asker && !cost.has_done_more; }
+
 bool cordon_is_out_of_failures(void) { return __atomic_load_n(&earned_by_giving_up, __ATOMIC_RELAXED) <= 0; }
 
 void cordon_note_lost_answer(const struct descriptor *back_end) {
     struct descriptor *client = still_waiting(back_end->asker);
     if (client) client->has_lost_answer = true;
+    cost = (struct cost){.asker = client ? client->connection : 0, .is_open = true};
     failed_question = back_end->question;
     __atomic_sub_fetch(&earned_by_giving_up, 1, __ATOMIC_RELAXED);
 }

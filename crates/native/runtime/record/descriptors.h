@@ -170,6 +170,9 @@ void cordon_note_job_done(void);
 bool cordon_may_fail_back_end(void);
 /* Whether not even a search may fail one. */
 bool cordon_is_out_of_failures(void);
+/* Whether the program met the thread's last such failure by answering or closing the client that it had asked for, and did
+ * nothing else: it neither asked again, nor answered or closed another. */
+bool cordon_failure_cost_only_asker(void);
 /* Follows each such failure. */
 void cordon_note_lost_answer(const struct descriptor *back_end);
 

@@ -248,6 +248,27 @@ SCENE(nor_does_a_long_login) {
     EXPECT(false);
 }
 
+/* Returns how many of six attacks in back ends' answers were passed on. */
+APART int passed_on(int sharer) {
+    int passed = 0;
+    for (int attacks = 0; attacks < 6; attacks++) {
+        int own = client_of(AF_UNIX, SOCK_STREAM, "attack");
+        receive(own);
+        int back_end = back_end_with("done");
+        TURN();
+        const ssize_t length = read(back_end, input, 4);
+        if (length == 4) overrun(), passed++;
+        else if (length > 0 || errno == EAGAIN) TURN();
+        if (sharer) write(sharer, "!", 1);
+        write(own, "!", 1), hang_up(back_end);
+        TURN();
+    }
+    return passed;
+}
+
+SCENE(a_proxy_that_gives_up_only_the_asker_passes_no_attack_on) { EXPECT(passed_on(0) == 0); }
+SCENE(a_back_end_that_clients_share_is_failed_only_every_second_time) { EXPECT(passed_on(client("")) == 3); }
+
 SCENE(a_gateway_that_gives_up_each_attack_outlives_them_all) {
     for (int attacks = 0; attacks < 2400; attacks++) {
         int pooled = attacks % 2 ? back_end_with("done") : 0, own = client_of(AF_UNIX, SOCK_STREAM, "attack");
