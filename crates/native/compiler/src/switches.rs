@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 9] = [
+const SWITCHES: [(&str, (&str, &str)); 10] = [
     // `pass/endings.h` says why these three are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
@@ -18,6 +18,10 @@ const SWITCHES: [(&str, (&str, &str)); 9] = [
     // detector fills new blocks, which could crash a program that counts on fresh memory being zero, and because 0.3.0 does not
     // know the class. Turn it on if the server's tests pass under AddressSanitizer, and every host has 0.4.0. See the same entry.
     ("-fcordon-unwritten", ("CORDON_UNWRITTEN", "")),
+    // A worker that was forked for one client gets SIGTERM if that client's attack cannot be undone, so PostgreSQL commits no such
+    // statement. This is off because a handler that exits at once leaves the request half done, and loses what was buffered.
+    // Turn it on if the server promises that a worker may be ended so at any moment. See `journal/decisions/requests-that-run-on.md`.
+    ("-fcordon-end-workers", ("CORDON_END_WORKERS", "")),
     // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then keeps over 0.8
     // of its plain speed, and not about half. This is off because the first attack finds no undo log: it often runs on
     // harmlessly and is answered, and nothing proves that it ends no process. Turn it on where losing half of a tier's

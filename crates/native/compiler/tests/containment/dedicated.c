@@ -34,6 +34,9 @@ APART int outcome(void (*fault)(void), int kept, bool has_own_handler) {
     _exit(is_ending ? GAVE_UP : is_dropped(own) ? SAVED_AND_DROPPED : SAVED);
 }
 
+#ifndef MAY_END
+SCENE(by_default_no_worker_is_sent_a_signal) { EXPECT(outcome(overrun, -1, true) != GAVE_UP); }
+#else
 SCENE(a_dedicated_worker_gives_up_the_request) {
     EXPECT(outcome(overrun, -1, true) == GAVE_UP);
     EXPECT(outcome(overrun_block, -1, true) == GAVE_UP);
@@ -50,4 +53,5 @@ SCENE(a_worker_with_another_client_or_a_way_to_get_one_goes_on) {
     EXPECT(outcome(overrun, bound(AF_INET, SOCK_STREAM, &address, &bytes), true) != GAVE_UP);
     EXPECT(outcome(overrun, bound(AF_INET, SOCK_DGRAM, &address, &bytes), true) != GAVE_UP);
 }
+#endif
 // NOLINTEND

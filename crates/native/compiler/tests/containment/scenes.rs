@@ -9,7 +9,12 @@ use crate::rig::{build, compile};
 const MODULE: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-module.so");
 
 fn play_all(language: Language, source: &str) {
-    let program = build(source, language, &[source, "-O1", "-w", "-x", "c", "namesake.c"]);
+    play_all_with(language, source, &[]);
+}
+
+fn play_all_with(language: Language, source: &str, options: &[&str]) {
+    let arguments = [options, &[source, "-O1", "-w", "-x", "c", "namesake.c"]].concat();
+    let program = build(&[&[source], options].concat().concat(), language, &arguments);
     let scenes = String::from_utf8(Command::new(&program).output().unwrap().stdout).unwrap();
     let failure = |scene| {
         let folder = tempfile::tempdir().unwrap();
@@ -71,7 +76,8 @@ fn an_atomic_operation_is_undone_if_nobody_else_could_see_it() {
 }
 
 #[test]
-fn a_worker_for_one_client_is_asked_to_give_up_an_attack() {
+fn a_worker_for_one_client_is_asked_to_give_up_an_attack_only_if_its_owner_allows() {
+    play_all_with(Language::C, "dedicated.c", &["-fcordon-end-workers", "-DMAY_END"]);
     play_all(Language::C, "dedicated.c");
 }
 
