@@ -131,6 +131,7 @@ impl<'a> Replays<'a> {
     /// Plays a trial that no later one repeats, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);
+        self.count_round(1);
         match self.judge(self.play_within(trial, cpu, None), trial)? {
             Outcome::ExhaustedAt(_) if cpu < REPLAY_PROCESSOR_MAX => Err(GaveUp),
             outcome => Ok(outcome),
@@ -139,6 +140,16 @@ impl<'a> Replays<'a> {
 
     /// Plays one trial, unless the same has been played lately.
     pub fn recall(&self, trial: &Trial, deadline: Instant) -> Result<Option<Shown>, GaveUp> {
+        self.count_round(1);
+        self.recall_alone(trial, deadline)
+    }
+
+    fn count_round(&self, trials: usize) {
+        self.sandbox.trials().rounds.fetch_add(1, Relaxed);
+        tracing::trace!(trials, "round");
+    }
+
+    fn recall_alone(&self, trial: &Trial, deadline: Instant) -> Result<Option<Shown>, GaveUp> {
         time_left(deadline)?;
         Ok(self.judge(self.recall_or_play(trial).0, trial)?.shown())
     }
@@ -163,6 +174,7 @@ impl<'a> Replays<'a> {
         is_premise: bool,
         deadline: Instant,
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
+        self.count_round(count);
         self.expect(count);
         let outcomes = Vec::from_iter((0..count).map(|_| OnceLock::<Option<Shown>>::new()));
         let is_futile = || is_premise && matches!(outcomes[0].get(), Some(None));
@@ -187,7 +199,7 @@ impl<'a> Replays<'a> {
         // Whatever could not be played beside others is played alone.
         for (nth, outcome) in outcomes.iter().enumerate() {
             if outcome.get().is_none() && !is_futile() {
-                _ = outcome.set(self.recall(&make(nth), deadline)?);
+                _ = outcome.set(self.recall_alone(&make(nth), deadline)?);
             }
         }
         Ok(outcomes.into_iter().map(|it| it.into_inner().flatten()).collect())
@@ -271,7 +283,9 @@ impl<'a> Replays<'a> {
         let (verdict, progress) =
             self.sandbox.replay_with_progress(&trial.transcript, trial.ending, cpu, rewinders);
         let played = Played { began, may_be_rewound: rewinders.is_some(), verdict, progress };
-        if self.has_fault(&played) {
+        let (has_fault, events) = (self.has_fault(&played), trial.positions.len());
+        tracing::trace!(has_fault, events, took = ?began.elapsed(), played.may_be_rewound, "trial");
+        if has_fault {
             self.took_us.store(began.elapsed().as_micros() as u64, Relaxed);
         }
         played

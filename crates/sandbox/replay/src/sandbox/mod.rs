@@ -203,6 +203,11 @@ impl Sandbox {
         self.0.state().snapshot.as_deref().map(count).unwrap_or_default()
     }
 
+    /// How many times its searches have had to wait for replays. No number of cores could make that fewer.
+    pub fn rounds(&self) -> u64 {
+        self.0.trials.rounds.load(Ordering::Relaxed)
+    }
+
     /// How many times the names have changed.
     pub fn arming(&self) -> u64 {
         self.0.state().arming

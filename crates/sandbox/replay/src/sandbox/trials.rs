@@ -1,7 +1,7 @@
 //! The minimiser's recent replays. One attack may have several searches, which ask for much the same.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -41,6 +41,7 @@ pub struct Trials {
     evidence: Mutex<Option<(BugName, Transcript)>>,
     /// Whether a rewound trial of this build has ever differed from one in an ordinary fork.
     pub distrusts_rewinding: AtomicBool,
+    pub rounds: AtomicU64,
 }
 
 impl Trials {
