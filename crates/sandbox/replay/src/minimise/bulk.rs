@@ -13,6 +13,7 @@ use super::overwrite::Patch;
 use super::pieces::{Piece, Place, is_text};
 use super::replays::Trial;
 use super::rounds::{even_groups, split};
+use super::scout::Expected;
 use super::{GaveUp, Search};
 use crate::sandbox::Ending;
 
@@ -166,8 +167,10 @@ impl Search<'_> {
                 transcript: Transcript { clock: self.draft.clock, events },
                 positions,
                 ending,
+                is_decisive: false,
             };
-            let Some(shown) = self.replays.recall(&trial, self.deadline)? else { return Ok(None) };
+            let outcome = self.ask(1, &|_| trial.clone(), Expected::None)?.remove(0);
+            let Some(shown) = outcome else { return Ok(None) };
             let ends = shown.answered.iter().copied().chain([shown.last]);
             let ends = Vec::from_iter(ends.filter_map(|nth| pieces.get(nth)?.clone()));
             let coarse = ends.iter().filter(|it| it.1.len() > MARGIN_BYTES / 2);

@@ -51,6 +51,7 @@ pub enum Manner {
 /// Positions in the recording, in order.
 pub type Kept = Vec<usize>;
 
+#[derive(Clone)]
 pub struct Draft {
     pub events: Vec<Event>,
     pub owners: Vec<Owner>,

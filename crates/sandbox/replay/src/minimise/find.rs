@@ -7,6 +7,7 @@ use cordon_native::Clock;
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Manner, Owner};
 use super::replays::{Outcome, Shown};
+use super::scout::Expected;
 use super::{GaveUp, Search};
 
 /// A client with more events than this is replayed whole only if the fault does not come otherwise.
@@ -183,9 +184,9 @@ impl Search<'_> {
     /// Joined reads may span several clients' requests, which can be dropped only if their ends are known.
     fn part_requests(&mut self, kept: &[usize], manner: Manner) -> Result<(), GaveUp> {
         self.draft.set_manner(Manner::AsRead);
-        if kept.len() <= PARTED_EVENTS_MAX && self.reproduces(kept)? {
+        if kept.len() <= PARTED_EVENTS_MAX && self.reproduces(kept, Expected::All)? {
             self.draft.set_manner_between(manner, &self.shown.answered);
-            if self.reproduces(kept)? {
+            if self.reproduces(kept, Expected::All)? {
                 return Ok(());
             }
         }

@@ -11,14 +11,17 @@ mod find;
 mod mask;
 mod overwrite;
 mod pieces;
+mod players;
 mod random;
 mod recast;
 mod replays;
 mod rounds;
+mod scout;
 mod secrets;
 mod text;
 mod thin;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Instant;
 
@@ -26,11 +29,12 @@ use cordon_native::{BugName, Class, Clock, Event, Fault, Transcript};
 
 use crate::Sandbox;
 use crate::sandbox::Ending;
-use draft::Draft;
+use draft::{Draft, Kept};
 use find::Reach;
 use overwrite::{Patch, Refused};
 use replays::{IsWanted, Outcome, Replays, Shown, Trial};
 use rounds::Version;
+use scout::{Expected, Role};
 use thin::OVERWRITING_TIME;
 
 /// Whose events a search may keep.
@@ -42,10 +46,14 @@ pub enum Clients {
 }
 
 /// The time or the replays have run out, or the sandbox cannot run.
+#[derive(Clone, Copy)]
 struct GaveUp;
 
+#[derive(Clone)]
 struct Search<'a> {
     replays: &'a Replays<'a>,
+    role: RefCell<Role<'a>>,
+    clients: Clients,
     draft: Draft,
     deadline: Instant,
     /// The trials that are left, during a step that the search can do without.
@@ -108,24 +116,26 @@ fn minimise_in_program(
     clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
-    let replays = Replays::new(sandbox, is_wanted);
-    let evidence = search(&replays, recording, clients, deadline)?;
-    let later = deadline + OVERWRITING_TIME;
-    if replays.confirms(&evidence, later).ok()? {
-        return secrets::withhold(sandbox, evidence, is_wanted);
-    }
-    drop(replays);
-    let deadline = if clients == Clients::Last { deadline } else { later };
-    let evidence = search(&Replays::new(sandbox, is_wanted), recording, clients, deadline)?;
+    let attempt = |deadline| {
+        Replays::run(sandbox, is_wanted, |replays, start_players| {
+            let (search, kept) = find(replays, recording, clients, deadline)?;
+            start_players();
+            let evidence = search.thin(kept).ok()?;
+            Some(replays.confirms(&evidence).ok()?.then_some(evidence))
+        })
+    };
+    let later = if clients == Clients::Last { deadline } else { deadline + OVERWRITING_TIME };
+    let evidence = attempt(deadline)?.or_else(|| attempt(later)?)?;
     secrets::withhold(sandbox, evidence, is_wanted)
 }
 
-fn search(
-    replays: &Replays,
+/// Returns a search whose draft has the fault with these events.
+fn find<'a>(
+    replays: &'a Replays,
     recording: &Transcript,
     clients: Clients,
     deadline: Instant,
-) -> Option<Transcript> {
+) -> Option<(Search<'a>, Kept)> {
     // A replay's client has a made-up address, which the server's access rules may refuse. So it is first a local one.
     // Its certificate has lost its chain, which the server may refuse too.
     // Few faults need its random numbers, and a replay gives up if it is seeded after taking one.
@@ -137,12 +147,14 @@ fn search(
     let search = |left_out: &[u8]| {
         let mut events = recording.events.clone();
         events.retain(|event| event.note_kind().is_none_or(|it| !left_out.contains(&it)));
-        let (optional_trials, shown, masked, stand_ins, refused, untried, changes) =
+        let (role, optional_trials, shown, masked, stand_ins, refused, untried, changes) =
             Default::default();
         let (mut draft, ending) = (Draft::of_recording(&events), Ending::Usual);
         draft.has_start_up = replays.has_start_up();
         Search {
             replays,
+            role,
+            clients,
             draft,
             deadline,
             optional_trials,
@@ -161,7 +173,7 @@ fn search(
     for reach in reaches.into_iter().take(if clients == Clients::Last { 1 } else { usize::MAX }) {
         for nth in 0..searches.len() {
             if let Some(kept) = searches[nth].find(recording.clock, reach).ok()? {
-                return searches.swap_remove(nth).thin(kept, clients).ok();
+                return Some((searches.swap_remove(nth), kept));
             }
         }
     }
@@ -178,7 +190,7 @@ pub fn last_client(recording: &Transcript) -> Transcript {
 impl Search<'_> {
     fn trial_of(&self, version: &Version, ending: Ending) -> Trial {
         let (transcript, positions) = self.draft.transcript_with(&version.kept, &version.reads);
-        Trial { transcript, positions, ending }
+        Trial { transcript, positions, ending, is_decisive: false }
     }
 
     fn trial(&self, kept: &[usize]) -> Trial {
@@ -193,8 +205,8 @@ impl Search<'_> {
         Ok(outcome)
     }
 
-    fn reproduces(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
-        let shown = self.replays.recall(&self.trial(kept), self.deadline)?;
+    fn reproduces(&mut self, kept: &[usize], expected: Expected) -> Result<bool, GaveUp> {
+        let shown = self.ask(1, &|_| self.trial(kept), expected)?.remove(0);
         Ok(shown.map(|it| self.shown = it).is_some())
     }
 }

@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
-use cordon_native::{Event, Transcript};
+use cordon_native::Event;
 
 use super::bulk::TRIED_PARTS_MAX;
-use super::draft::Draft;
+use super::draft::{Draft, Kept};
 use super::pieces::{Piece, Place};
 use super::rounds::{Group, Parts, Version, even_groups, split};
 use super::{GaveUp, Search};
@@ -25,6 +25,7 @@ pub(super) struct Patch {
 }
 
 /// A patch that lost the fault.
+#[derive(Clone)]
 pub(super) struct Refused {
     patch: Patch,
     /// What it would have replaced.
@@ -52,8 +53,9 @@ fn apply(draft: &Draft, patches: &[Patch], version: &mut Version, groups: &[Grou
 }
 
 impl Search<'_> {
-    pub(super) fn overwrite(mut self, transcript: Transcript) -> Result<Transcript, GaveUp> {
-        let kept = &Vec::from_iter(0..transcript.events.len());
+    pub(super) fn overwrite(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let transcript = self.draft.transcript(kept).0;
+        *kept = Vec::from_iter(0..transcript.events.len());
         self.draft = self.draft.with_events(transcript.events);
         (self.draft.clock, self.refused, self.untried) = (transcript.clock, Vec::new(), Vec::new());
         let originals = Vec::from_iter(kept.iter().map(|at| self.draft.contents(*at)));
@@ -72,7 +74,7 @@ impl Search<'_> {
         loop {
             self.level_stand_ins(kept, &originals)?;
             if !self.retry_refused(kept)? {
-                return Ok(self.draft.transcript(kept).0);
+                return Ok(());
             }
         }
     }
@@ -128,8 +130,7 @@ impl Search<'_> {
         kept: &[usize],
         patches: &[Patch],
     ) -> Result<(), GaveUp> {
-        let (refused, parked) =
-            self.try_patches(first, kept, patches, Parts::ContentsUpTo(TRIED_PARTS_MAX))?;
+        let (refused, parked) = self.try_patches(first, kept, patches, Parts::BoundedContents)?;
         self.refused.extend(refused);
         if parked.is_empty() { Ok(()) } else { self.finish_parked(kept, patches, parked) }
     }
@@ -150,7 +151,7 @@ impl Search<'_> {
     /// Applies patches that only change stand-ins. Most faults come with them all, and none is tried again.
     pub(super) fn level(&mut self, kept: &[usize], patches: &[Patch]) -> Result<(), GaveUp> {
         let all = split(&(0..patches.len()), 1).collect();
-        self.try_patches(all, kept, patches, Parts::ContentsUpTo(TRIED_PARTS_MAX)).map(drop)
+        self.try_patches(all, kept, patches, Parts::StandIns).map(drop)
     }
 
     /// Returns the patches that lost the fault, and the numbers of those that were parked.

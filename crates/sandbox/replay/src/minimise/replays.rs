@@ -1,47 +1,48 @@
-//! Plays a search's trials, several at once where that cannot change their outcomes.
+//! Has a search's trials played, several at once where that cannot change their outcomes, and judges them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, OnceLock, PoisonError};
-use std::thread::{Builder, available_parallelism};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, Class, Event, Fault, Transcript, Verdict};
+use cordon_native::{Abstention, Class, Fault, Transcript, Verdict};
 
 use super::GaveUp;
 use super::draft::Kept;
+use super::players::{Done, Job, Players, Purpose};
 use crate::Sandbox;
-use crate::sandbox::{Ending, Played, Progress, Rewinders, TrialKey, shortages};
+use crate::sandbox::{Ending, Played, Progress, Rewinders, TrialKey};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
 /// A trial may take this many times as long as the draft did, since other replays can slow it down.
 const SLOWDOWN_MAX: u32 = 4;
-/// The most cores that a search uses. Few of its rounds could keep more busy.
-const CORES_MAX: usize = 8;
-/// The most threads that help all searches together. Each search also has its own.
-static HELPERS_MAX: LazyLock<usize> =
-    LazyLock::new(|| available_parallelism().map_or(1, usize::from).min(CORES_MAX) - 1);
-static HELPERS: AtomicUsize = AtomicUsize::new(0);
+/// A guess may take this long in any case. The search cannot end until its guesses have.
+const GUESS_PROCESSOR_MIN: Duration = Duration::from_millis(20);
 /// Replays slow each other down, and one that outgrew its budget for that reason would make a part seem needed. So they
 /// are played one at a time once a replay with the fault has taken this long.
 const QUICK_REPLAY_MAX: Duration = Duration::from_millis(400);
-/// A replay takes descriptors for each connection, which the agent must not lack.
-const CONNECTIONS_MAX: usize = 32;
-/// Most searches need fewer trials than this, and rewinders would cost them more than they saved.
-const SHORT_SEARCH_TRIALS: usize = 24;
 /// So many rewound trials that lacked the fault are played again in ordinary forks.
 const SAMPLE_TRIALS: usize = 4;
+/// The most replays that a search keeps for itself. The sandbox remembers more, but not all.
+const RECENT_MAX: usize = 256;
 
 pub(super) type IsWanted<'a> = &'a (dyn Fn(&Fault) -> bool + Sync);
 
-#[derive(Clone)]
+/// Is given the outcomes that a round has so far, and returns up to so many trials that may follow it.
+type LookAhead<'a> = &'a dyn Fn(&[Option<Option<Shown>>], usize) -> Vec<Trial>;
+
+#[derive(Clone, PartialEq)]
 pub(super) struct Trial {
     pub transcript: Transcript,
     /// The position in the draft of each event.
     pub positions: Kept,
     pub ending: Ending,
+    /// Whether a part stays if this lacks the fault. It must then not merely be slow.
+    pub is_decisive: bool,
 }
 
 /// What a replay that had the fault has shown.
@@ -64,8 +65,14 @@ pub(super) enum Outcome {
     Failed,
 }
 
+impl Trial {
+    fn key(&self) -> TrialKey {
+        TrialKey::new(&self.transcript, self.ending)
+    }
+}
+
 impl Outcome {
-    pub fn shown(self) -> Option<Shown> {
+    fn shown(self) -> Option<Shown> {
         if let Self::Reproduced(shown) = self { Some(shown) } else { None }
     }
 }
@@ -75,51 +82,42 @@ pub(super) struct Replays<'a> {
     sandbox: &'a Sandbox,
     is_wanted: IsWanted<'a>,
     began: Instant,
-    /// How long the latest replay with the fault took, in microseconds.
-    took_us: AtomicU64,
-    /// Whether the host has run short of something while this search was playing.
-    is_cramped: AtomicBool,
-    only_forks: bool,
-    asked: AtomicUsize,
-    rewinders: OnceLock<Option<Rewinders>>,
+    /// How long the latest replay with the fault took.
+    took: Cell<Duration>,
+    /// Without these, the search's own thread plays each trial, in an ordinary fork.
+    players: RefCell<Option<Players>>,
+    rewinders: RefCell<Option<Arc<Rewinders>>>,
+    recent: RefCell<HashMap<TrialKey, Played>>,
     /// The rewound trials that lacked the fault, with the lowest numbers in a lottery that no input can foresee.
-    sample: Mutex<BTreeMap<u64, Trial>>,
+    sample: RefCell<BTreeMap<u64, Trial>>,
     lottery: RandomState,
 }
 
-/// A share of [`HELPERS_MAX`].
-struct Helper(());
-
-impl Helper {
-    fn take() -> Option<Self> {
-        HELPERS.fetch_update(Relaxed, Relaxed, |it| (it < *HELPERS_MAX).then_some(it + 1)).ok()?;
-        Some(Self(()))
-    }
-}
-
-impl Drop for Helper {
-    fn drop(&mut self) {
-        HELPERS.fetch_sub(1, Relaxed);
-    }
-}
-
 impl<'a> Replays<'a> {
-    pub fn new(sandbox: &'a Sandbox, is_wanted: IsWanted<'a>) -> Self {
-        let (took_us, is_cramped, only_forks, asked, rewinders, sample, lottery) =
-            Default::default();
-        let began = Instant::now();
-        Self {
-            sandbox,
-            is_wanted,
-            began,
-            took_us,
-            is_cramped,
-            only_forks,
-            asked,
-            rewinders,
-            sample,
-            lottery,
-        }
+    /// Gives `search` its replays, and returns once their threads have ended.
+    pub fn run<T>(
+        sandbox: &'a Sandbox,
+        is_wanted: IsWanted<'a>,
+        search: impl FnOnce(&Self, &dyn Fn()) -> T,
+    ) -> T {
+        let ((took, players, rewinders, recent, sample, lottery), began) =
+            (Default::default(), Instant::now());
+        let replays =
+            Self { sandbox, is_wanted, began, took, players, rewinders, recent, sample, lottery };
+        std::thread::scope(|scope| {
+            // It is dropped in here, even in a panic, since the players end only then.
+            let replays = replays;
+            search(&replays, &|| replays.start_players(scope))
+        })
+    }
+
+    fn start_players<'scope>(&self, scope: &'scope Scope<'scope, '_>)
+    where
+        'a: 'scope,
+    {
+        let rewinders = self.sandbox.rewinders().filter(|_| self.trusts_rewinding()).map(Arc::new);
+        self.players.replace(Players::start(scope, self.sandbox, rewinders.as_ref()));
+        self.rewinders.replace(rewinders);
     }
 
     /// Whether a recording may begin with a worker's first dials, or with customers' files.
@@ -128,109 +126,236 @@ impl<'a> Replays<'a> {
         bundle.is_worker() || !bundle.manifest.additions.customer_files.is_empty()
     }
 
-    /// Plays a trial that no later one repeats, and cuts it short at the deadline.
+    /// Plays a trial that no later one repeats, in an ordinary fork, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);
-        self.count_round(1);
-        match self.judge(self.play_within(trial, cpu, None), trial)? {
+        self.count_round();
+        let done = Job { cpu, ..self.job(trial, Purpose::Wanted) }.play(self.sandbox, None);
+        self.note_time(&done);
+        match self.judge(done.played, trial)? {
             Outcome::ExhaustedAt(_) if cpu < REPLAY_PROCESSOR_MAX => Err(GaveUp),
             outcome => Ok(outcome),
         }
     }
 
-    /// Plays one trial, unless the same has been played lately.
-    pub fn recall(&self, trial: &Trial, deadline: Instant) -> Result<Option<Shown>, GaveUp> {
-        self.count_round(1);
-        self.recall_alone(trial, deadline)
-    }
-
-    fn count_round(&self, trials: usize) {
-        self.sandbox.trials().rounds.fetch_add(1, Relaxed);
-        tracing::trace!(trials, "round");
-    }
-
-    fn recall_alone(&self, trial: &Trial, deadline: Instant) -> Result<Option<Shown>, GaveUp> {
-        time_left(deadline)?;
-        Ok(self.judge(self.recall_or_play(trial).0, trial)?.shown())
-    }
-
-    /// Says that about this many more trials will follow. A long search has its rewinders forked now.
-    pub fn expect(&self, count: usize) {
-        if self.asked.fetch_add(count, Relaxed) + count > SHORT_SEARCH_TRIALS
-            && !self.is_cramped.load(Relaxed)
-        {
-            let rewinders = || self.sandbox.rewinders(*HELPERS_MAX + 1);
-            self.rewinders.get_or_init(|| self.trusts_rewinding().then(rewinders)?);
-        }
-    }
-
-    /// Returns what each of `count` trials has shown. The outcomes are the same on any number of cores.
-    ///
-    /// If the first trial `is_premise` of the others and lacks the fault, the others' outcomes mean nothing.
-    pub fn recall_all(
+    /// Returns what each of `count` trials has shown, and plays those that have not been played lately. It ends early if
+    /// the first `is_premise` of the others, and lacks the fault.
+    pub fn round(
         &self,
         count: usize,
-        make: &(dyn Fn(usize) -> Trial + Sync),
+        make: &dyn Fn(usize) -> Trial,
         is_premise: bool,
         deadline: Instant,
+        look_ahead: LookAhead,
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
-        self.count_round(count);
-        self.expect(count);
-        let outcomes = Vec::from_iter((0..count).map(|_| OnceLock::<Option<Shown>>::new()));
-        let is_futile = || is_premise && matches!(outcomes[0].get(), Some(None));
-        if count > 1 && self.may_share() {
-            if self.asked.load(Relaxed) > SHORT_SEARCH_TRIALS {
-                let forks = self.rewinders().map_or(usize::MAX, |_| 1 + SAMPLE_TRIALS);
-                self.sandbox.keep_forks_ready(forks.min(*HELPERS_MAX + 1));
-            }
-            share(count, &|nth| {
-                if self.may_share()
-                    && !is_futile()
-                    && time_left(deadline).is_ok()
-                    && let trial = make(nth)
-                    && connections(&trial.transcript) <= CONNECTIONS_MAX
-                    && let (played, true) = self.recall_or_play(&trial)
-                    && let Ok(outcome) = self.judge(played, &trial)
-                {
-                    _ = outcomes[nth].set(outcome.shown());
+        time_left(deadline)?;
+        let (mut outcomes, mut open) = (vec![None; count], Vec::<(usize, TrialKey, Trial)>::new());
+        let (mut unasked, mut guesses, mut begun) = (0..count, None, 0);
+        let inherited = self.with_players(|it| it.playing());
+        loop {
+            for (nth, key, trial) in std::mem::take(&mut open) {
+                match self.recall(key, &trial) {
+                    Some(played) => outcomes[nth] = Some(self.believe(played, key, trial)?),
+                    None => open.push((nth, key, trial)),
                 }
-            });
-        }
-        // Whatever could not be played beside others is played alone.
-        for (nth, outcome) in outcomes.iter().enumerate() {
-            if outcome.get().is_none() && !is_futile() {
-                _ = outcome.set(self.recall_alone(&make(nth), deadline)?);
+            }
+            if is_premise && matches!(outcomes[0], Some(None)) {
+                break;
+            }
+            let is_playing = |key| self.with_players(|it| it.is_playing(key));
+            if let Some((.., trial)) = open.iter().find(|it| !is_playing(it.1)) {
+                time_left(deadline)?;
+                begun += usize::from(self.begin_or_wait(trial, Purpose::Wanted));
+            } else if let Some(nth) = unasked.next() {
+                let trial = make(nth);
+                open.push((nth, trial.key(), trial));
+            } else if open.is_empty() {
+                break;
+            } else {
+                // Trials take about equally long, so guesses fill the round's last turn, and delay no later one.
+                let turns = |it: &Players| it.idle_in_last_turn(inherited + begun);
+                let idle = if self.may_share() { self.with_players(turns) } else { 0 };
+                if idle > 0 && guesses.is_none() {
+                    guesses = Some(look_ahead(&outcomes, idle).into_iter().peekable());
+                }
+                match guesses.as_mut().and_then(|it| it.peek()) {
+                    Some(guess) if !self.begin_or_wait(guess, Purpose::Guess) => {}
+                    Some(_) => _ = guesses.as_mut().and_then(Iterator::next),
+                    None => self.wait(),
+                }
             }
         }
-        Ok(outcomes.into_iter().map(|it| it.into_inner().flatten()).collect())
+        tracing::trace!(count, begun, "round");
+        if begun > 0 {
+            self.count_round();
+        }
+        Ok(outcomes.into_iter().map(Option::flatten).collect())
+    }
+
+    /// What the trial has shown, if it has been played.
+    pub fn peek(&self, trial: &Trial) -> Option<Option<Shown>> {
+        Some(self.judge(self.recall(trial.key(), trial)?, trial).ok()?.shown())
+    }
+
+    pub fn is_playing(&self, trial: &Trial) -> bool {
+        self.with_players(|it| it.is_playing(trial.key()))
+    }
+
+    fn with_players<T: Default>(&self, ask: impl FnOnce(&Players) -> T) -> T {
+        self.players.borrow().as_ref().map(ask).unwrap_or_default()
+    }
+
+    fn count_round(&self) {
+        self.sandbox.trials().rounds.fetch_add(1, Relaxed);
+    }
+
+    /// Returns whether the trial has begun. If not, some player has become free instead.
+    fn begin_or_wait(&self, trial: &Trial, purpose: Purpose) -> bool {
+        let mut players = self.players.borrow_mut();
+        match players.as_mut() {
+            Some(it) if it.has_room_for(&trial.transcript, self.may_share()) => {
+                let has_rewinders =
+                    self.rewinders.borrow().as_ref().is_some_and(|it| it.are_of_use());
+                if !has_rewinders {
+                    self.sandbox.keep_forks_ready(it.width());
+                }
+                it.give(self.job(trial, purpose));
+            }
+            Some(_) => {
+                drop(players);
+                self.wait();
+                return false;
+            }
+            None if purpose == Purpose::Guess => {}
+            None => self.keep(self.job(trial, purpose).play(self.sandbox, None)),
+        }
+        true
+    }
+
+    fn wait(&self) {
+        let done = self.players.borrow_mut().as_mut().and_then(Players::wait);
+        match done {
+            // The search goes on alone, so that no replay is short of what another holds.
+            Some(done) if !done.had_room => {
+                self.players.take().map(Players::dismiss);
+                self.sandbox.keep_forks_ready(1);
+            }
+            Some(Done { purpose: Purpose::Guess, played, .. }) if played.is_exhausted() => {}
+            Some(done) => self.keep(done),
+            None => {}
+        }
+    }
+
+    fn keep(&self, done: Done) {
+        self.note_time(&done);
+        if done.had_room {
+            self.sandbox.trials().add(done.key, &done.played);
+        }
+        let mut recent = self.recent.borrow_mut();
+        if recent.len() >= RECENT_MAX {
+            recent.clear();
+        }
+        recent.insert(done.key, done.played);
+    }
+
+    fn note_time(&self, Done { played, took, purpose, .. }: &Done) {
+        let has_fault = self.has_fault(played);
+        tracing::trace!(has_fault, ?took, ?purpose, played.may_be_rewound, "trial");
+        if has_fault {
+            self.took.set(*took);
+        }
+    }
+
+    /// One attack may trip several faults, each of which has a search, and a hasty search that runs out of time is
+    /// followed by a patient one. So the replay has its whole budget however near the deadline is.
+    ///
+    /// A change may send the server into a loop. A trial that is far slower than the draft, and too slow for a witness,
+    /// could not become evidence, so there is no need to wait for its end unless it is decisive.
+    fn job(&self, trial: &Trial, purpose: Purpose) -> Job {
+        let least = match purpose {
+            Purpose::Guess => GUESS_PROCESSOR_MIN,
+            _ if trial.is_decisive => REPLAY_PROCESSOR_MAX,
+            _ => self.witness_budget(&trial.transcript) * 3 / 2,
+        };
+        let cpu = (self.took.get() * SLOWDOWN_MAX).max(least).min(REPLAY_PROCESSOR_MAX);
+        let (transcript, ending) = (trial.transcript.clone(), trial.ending);
+        Job { key: trial.key(), transcript, ending, cpu, purpose }
+    }
+
+    fn recall(&self, key: TrialKey, trial: &Trial) -> Option<Played> {
+        if trial.transcript.events.is_empty() {
+            let (began, cpu, progress) = (self.began, Duration::ZERO, Progress::default());
+            let verdict = Verdict::Clean;
+            return Some(Played { began, cpu, may_be_rewound: false, verdict, progress });
+        }
+        let recent = self.recent.borrow().get(&key).cloned();
+        let played = recent.or_else(|| self.sandbox.trials().get(key).filter(|it| self.holds(it)));
+        played
+            .filter(|it| !(trial.is_decisive && it.is_exhausted() && it.cpu < REPLAY_PROCESSOR_MAX))
+    }
+
+    /// A replay that lacks the fault makes a part stay, so it must lack it for a reason that cannot have passed.
+    fn holds(&self, played: &Played) -> bool {
+        let is_fresh = played.began >= self.began;
+        match played.verdict {
+            _ if played.may_be_rewound && !self.trusts_rewinding() => false,
+            // Another fault may have ended the replay, and have been lifted since.
+            Verdict::Faulted(_) => is_fresh || self.has_fault(played),
+            Verdict::Abstained(Abstention::OverBudget) => is_fresh,
+            Verdict::Abstained(Abstention::Unavailable) => false,
+            Verdict::Abstained(Abstention::Inconclusive) | Verdict::Clean => true,
+        }
+    }
+
+    /// Judges a replay on which the search will act.
+    fn believe(
+        &self,
+        played: Played,
+        key: TrialKey,
+        trial: Trial,
+    ) -> Result<Option<Shown>, GaveUp> {
+        let is_doubted =
+            played.may_be_rewound && !self.has_fault(&played) && !played.is_exhausted();
+        let shown = self.judge(played, &trial)?.shown();
+        if is_doubted {
+            let mut sample = self.sample.borrow_mut();
+            sample.insert(self.lottery.hash_one(key), trial);
+            if sample.len() > SAMPLE_TRIALS {
+                sample.pop_last();
+            }
+        }
+        Ok(shown)
     }
 
     /// A rewound trial that misses the fault makes a part stay, and one that finds it wrongly spoils the evidence. So
     /// the evidence must have its fault in each rewinder and in an ordinary fork, and a sample of the trials that lacked
     /// it must do so in ordinary forks too. If one differs, no later search of this sandbox rewinds.
-    pub fn confirms(&self, evidence: &Transcript, deadline: Instant) -> Result<bool, GaveUp> {
-        let sample =
-            std::mem::take(&mut *self.sample.lock().unwrap_or_else(PoisonError::into_inner));
-        let rewinders = self.rewinders.get().and_then(Option::as_ref);
-        if sample.is_empty() && !rewinders.is_some_and(Rewinders::have_played) {
+    pub fn confirms(&self, evidence: &Transcript) -> Result<bool, GaveUp> {
+        let sample = self.sample.take();
+        if sample.is_empty() && !self.rewinders.take().is_some_and(|it| it.have_played()) {
             return Ok(true);
         }
-        let (transcript, positions) = (evidence.clone(), vec![0; evidence.events.len()]);
-        let whole = Trial { transcript, positions, ending: Ending::Usual };
-        let are_sound = AtomicBool::new(true);
-        share(rewinders.map_or(0, Rewinders::idle_count), &|_| {
-            let played = self.play_within(&whole, REPLAY_PROCESSOR_MAX, rewinders);
-            are_sound.fetch_and(self.has_fault(&played), Relaxed);
-        });
-        let trials = Vec::from_iter([whole].into_iter().chain(sample.into_values()));
-        let mut ordinary = Replays::new(self.sandbox, self.is_wanted);
-        ordinary.only_forks = true;
-        ordinary.took_us = self.took_us.load(Relaxed).into();
-        ordinary.is_cramped = self.is_cramped.load(Relaxed).into();
-        let shown =
-            ordinary.recall_all(trials.len(), &|nth| trials[nth].clone(), false, deadline)?;
-        let agree =
-            are_sound.into_inner() && shown[0].is_some() && shown[1..].iter().all(Option::is_none);
+        self.count_round();
+        let (transcript, positions, ending) = (evidence.clone(), Vec::new(), Ending::Usual);
+        let whole = Trial { transcript, positions, ending, is_decisive: true };
+        let trials = [&whole].into_iter().chain(sample.values());
+        let checks = Vec::from_iter(trials.map(|it| self.job(it, Purpose::Check)));
+        let shared = if self.may_share() { &checks[..] } else { &[] };
+        let farewell = self.job(&whole, Purpose::Farewell);
+        let finish = |it: Players| it.finish(shared, &farewell);
+        let mut all = self.players.take().map(finish).unwrap_or_default();
+        all.retain(|it| it.had_room && it.purpose != Purpose::Guess);
+        for check in checks {
+            if !all.iter().any(|it| (it.key, it.purpose) == (check.key, Purpose::Check)) {
+                all.push(check.play(self.sandbox, None));
+            }
+        }
+        all.iter().for_each(|it| self.note_time(it));
+        if all.iter().any(|it| it.played.verdict == Verdict::Abstained(Abstention::Unavailable)) {
+            return Err(GaveUp);
+        }
+        let mut checked = all.iter().filter(|it| it.purpose != Purpose::Wanted);
+        let agree = checked.all(|it| self.has_fault(&it.played) == (it.key == farewell.key));
         if !agree {
             tracing::warn!(
                 service = self.sandbox.bundle().name(),
@@ -242,15 +367,7 @@ impl<'a> Replays<'a> {
     }
 
     fn trusts_rewinding(&self) -> bool {
-        !self.only_forks && !self.sandbox.trials().distrusts_rewinding.load(Relaxed)
-    }
-
-    fn rewinders(&self) -> Option<&Rewinders> {
-        self.rewinders.get()?.as_ref().filter(|it| it.are_of_use())
-    }
-
-    fn took(&self) -> Duration {
-        Duration::from_micros(self.took_us.load(Relaxed))
+        !self.sandbox.trials().distrusts_rewinding.load(Relaxed)
     }
 
     fn witness_budget(&self, transcript: &Transcript) -> Duration {
@@ -259,85 +376,15 @@ impl<'a> Replays<'a> {
 
     /// Whether a witness would have time to spare for this, which has just had the fault.
     pub fn is_quick_enough(&self, transcript: &Transcript) -> bool {
-        self.took() < self.witness_budget(transcript) * 2 / 3
-    }
-
-    /// A change may send the server into a loop. A trial that is far slower than the draft, and too slow for a witness,
-    /// could not become evidence, so there is no need to wait for its end.
-    fn budget(&self, trial: &Trial) -> Duration {
-        (self.witness_budget(&trial.transcript) * 3 / 2)
-            .max(self.took() * SLOWDOWN_MAX)
-            .min(REPLAY_PROCESSOR_MAX)
+        self.took.get() < self.witness_budget(transcript) * 2 / 3
     }
 
     fn may_share(&self) -> bool {
-        self.took() <= QUICK_REPLAY_MAX && !self.is_cramped.load(Relaxed)
+        self.took.get() <= QUICK_REPLAY_MAX
     }
 
     fn has_fault(&self, played: &Played) -> bool {
         matches!(&played.verdict, Verdict::Faulted(faults) if faults.iter().any(self.is_wanted))
-    }
-
-    fn play_within(&self, trial: &Trial, cpu: Duration, rewinders: Option<&Rewinders>) -> Played {
-        let began = Instant::now();
-        let (verdict, progress) =
-            self.sandbox.replay_with_progress(&trial.transcript, trial.ending, cpu, rewinders);
-        let played = Played { began, may_be_rewound: rewinders.is_some(), verdict, progress };
-        let (has_fault, events) = (self.has_fault(&played), trial.positions.len());
-        tracing::trace!(has_fault, events, took = ?began.elapsed(), played.may_be_rewound, "trial");
-        if has_fault {
-            self.took_us.store(began.elapsed().as_micros() as u64, Relaxed);
-        }
-        played
-    }
-
-    /// One attack may trip several faults, each of which has a search, and a hasty search that runs out of time is
-    /// followed by a patient one. So the replay has its whole budget however near the deadline is.
-    ///
-    /// Also returns whether the host had room throughout. A server that is refused a thread may seem to lack the fault.
-    fn recall_or_play(&self, trial: &Trial) -> (Played, bool) {
-        let (trials, key) = (self.sandbox.trials(), TrialKey::new(&trial.transcript, trial.ending));
-        if trial.transcript.events.is_empty() {
-            let (began, progress) = (self.began, Progress::default());
-            return (
-                Played { began, may_be_rewound: false, verdict: Verdict::Clean, progress },
-                true,
-            );
-        }
-        let (before, remembered) = (shortages(), trials.get(key).filter(|it| self.still_holds(it)));
-        let is_new = remembered.is_none();
-        let played = remembered
-            .unwrap_or_else(|| self.play_within(trial, self.budget(trial), self.rewinders()));
-        let had_room = !is_new || shortages() == before;
-        if !had_room {
-            self.is_cramped.store(true, Relaxed);
-            self.rewinders().inspect(|it| it.retire());
-            self.sandbox.keep_forks_ready(1);
-        } else if is_new {
-            trials.add(key, &played);
-        }
-        let is_exhausted = played.verdict == Verdict::Abstained(Abstention::OverBudget);
-        if had_room && played.may_be_rewound && !self.has_fault(&played) && !is_exhausted {
-            let mut sample = self.sample.lock().unwrap_or_else(PoisonError::into_inner);
-            sample.insert(self.lottery.hash_one(key), trial.clone());
-            if sample.len() > SAMPLE_TRIALS {
-                sample.pop_last();
-            }
-        }
-        (played, had_room)
-    }
-
-    /// A replay that lacks the fault makes a part stay, so it must lack it for a reason that cannot have passed.
-    fn still_holds(&self, played: &Played) -> bool {
-        let is_fresh = played.began >= self.began;
-        match played.verdict {
-            _ if played.may_be_rewound && !self.trusts_rewinding() => false,
-            // Another fault may have ended the replay, and have been lifted since.
-            Verdict::Faulted(_) => is_fresh || self.has_fault(played),
-            Verdict::Abstained(Abstention::OverBudget) => is_fresh,
-            Verdict::Abstained(Abstention::Unavailable) => false,
-            Verdict::Abstained(Abstention::Inconclusive) | Verdict::Clean => true,
-        }
     }
 
     fn judge(&self, played: Played, Trial { positions, .. }: &Trial) -> Result<Outcome, GaveUp> {
@@ -368,28 +415,6 @@ impl Drop for Replays<'_> {
     }
 }
 
-/// Calls `work` with each number below `count`, on as many threads as are free.
-fn share(count: usize, work: &(dyn Fn(usize) + Sync)) {
-    let next = AtomicUsize::new(0);
-    let numbers =
-        || std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|it| *it < count);
-    std::thread::scope(|scope| {
-        for helper in std::iter::from_fn(Helper::take).take(count.saturating_sub(1)) {
-            let help = move || {
-                numbers().for_each(work);
-                drop(helper);
-            };
-            _ = Builder::new().name("replay".into()).spawn_scoped(scope, help);
-        }
-        numbers().for_each(work);
-    });
-}
-
 fn time_left(deadline: Instant) -> Result<Duration, GaveUp> {
     deadline.checked_duration_since(Instant::now()).ok_or(GaveUp)
-}
-
-fn connections(transcript: &Transcript) -> usize {
-    let opens = |event: &&Event| matches!(event, Event::Open { .. } | Event::Dial { .. });
-    transcript.events.iter().filter(opens).count()
 }

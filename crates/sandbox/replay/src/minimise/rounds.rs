@@ -9,8 +9,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::bulk::TRIED_PARTS_MAX;
 use super::draft::{Draft, Kept};
 use super::replays::{Shown, Trial};
+use super::scout::Expected;
 use super::{GaveUp, Search};
 use crate::sandbox::Ending;
 
@@ -30,7 +32,7 @@ pub(super) struct Version {
 pub(super) type Group = Range<usize>;
 
 /// Makes a version do without some parts.
-pub(super) type Spare<'a> = &'a (dyn Fn(&Draft, &mut Version, &[Group]) + Sync);
+pub(super) type Spare<'a> = &'a dyn Fn(&Draft, &mut Version, &[Group]);
 
 pub(super) enum Parts<'a> {
     /// They are dropped, and each has these contents.
@@ -38,8 +40,10 @@ pub(super) enum Parts<'a> {
     /// They are overwritten. The fault must then reach as far, since the evidence will be replayed on later builds,
     /// whose buffer may be only a little larger.
     Contents,
-    /// The same, but the rounds end early if nearly all groups are refused, and those have more parts than this.
-    ContentsUpTo(usize),
+    /// The same, but the rounds end early if nearly all groups are refused, and those have over [`TRIED_PARTS_MAX`] parts.
+    BoundedContents,
+    /// The same for parts that are made up already, and so will probably all be spare.
+    StandIns,
 }
 
 #[derive(Default)]
@@ -114,6 +118,7 @@ impl Search<'_> {
         let (mut taken, mut stayed, mut repeats) =
             (Vec::new(), Stayed::default(), Repeats::default());
         let mut is_cut_short = false;
+        let mut is_hopeful = matches!(parts, Parts::StandIns);
         while !groups.is_empty() || !taken.is_empty() {
             if let Some(left) = &mut self.optional_trials {
                 is_cut_short |= groups.len() > *left;
@@ -122,7 +127,12 @@ impl Search<'_> {
             }
             let mut hoped = Version { kept: kept.clone(), reads: BTreeMap::new() };
             spare(&self.draft, &mut hoped, &taken);
-            let mut outcomes = self.round(&hoped, !taken.is_empty(), &groups, spare, reach)?;
+            let expected = match (taken.is_empty(), std::mem::take(&mut is_hopeful)) {
+                (false, _) => Expected::Premise,
+                (true, true) => Expected::All,
+                (true, false) => Expected::None,
+            };
+            let mut outcomes = self.round(&hoped, expected, &groups, spare, reach)?;
             if !taken.is_empty() {
                 let Some(shown) = outcomes.remove(0) else {
                     groups.extend(self.take_compatible(kept, &mut taken, spare, reach)?);
@@ -144,14 +154,14 @@ impl Search<'_> {
                     repeats.needed.extend(stayed.refused.iter().map(|it| &contents[it.0][..]));
                     refused = repeats.worth_splitting(contents, refused);
                 }
-                Parts::ContentsUpTo(most)
+                Parts::BoundedContents | Parts::StandIns
                     if refused.len() >= PARKED_GROUPS_MIN
                         && is_dense(refused.len(), tried)
-                        && refused.iter().map(Group::len).sum::<usize>() > most =>
+                        && refused.iter().map(Group::len).sum::<usize>() > TRIED_PARTS_MAX =>
                 {
                     stayed.parked.extend(refused.drain(..).flatten());
                 }
-                Parts::Contents | Parts::ContentsUpTo(_) => {}
+                Parts::Contents | Parts::BoundedContents | Parts::StandIns => {}
             }
             groups = split_all(&refused, tried);
         }
@@ -159,34 +169,36 @@ impl Search<'_> {
         if is_cut_short { Err(GaveUp) } else { Ok(stayed) }
     }
 
-    /// Tries `base` without each group, and first by itself if it `is_unproved`.
+    /// Tries `base` without each group, and first by itself if that is a premise.
     fn round(
         &self,
         base: &Version,
-        is_unproved: bool,
+        expected: Expected,
         groups: &[Group],
         spare: Spare,
         reach: u64,
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
+        let is_unproved = expected == Expected::Premise;
         let make = |nth: usize| {
             let group = nth.checked_sub(is_unproved.into()).map_or(&[][..], |at| &groups[at..=at]);
             let mut version = base.clone();
             spare(&self.draft, &mut version, group);
             // A part stays if its own trial fails. So that waits for a fault that comes later, as behind a wrong password.
             let is_alone = matches!(group, [it] if it.len() == 1) && self.optional_trials.is_none();
-            self.trial_of(&version, if is_alone { Ending::Usual } else { self.ending })
+            let ending = if is_alone { Ending::Usual } else { self.ending };
+            Trial { is_decisive: is_alone, ..self.trial_of(&version, ending) }
         };
-        self.outcomes(groups.len() + usize::from(is_unproved), &make, is_unproved, reach)
+        self.outcomes(groups.len() + usize::from(is_unproved), &make, expected, reach)
     }
 
     fn outcomes(
         &self,
         count: usize,
-        make: &(dyn Fn(usize) -> Trial + Sync),
-        is_premise: bool,
+        make: &dyn Fn(usize) -> Trial,
+        expected: Expected,
         reach: u64,
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
-        let outcomes = self.replays.recall_all(count, make, is_premise, self.deadline)?;
+        let outcomes = self.ask(count, make, expected)?;
         Ok(outcomes.into_iter().map(|it| it.filter(|it| it.overrun_bytes >= reach)).collect())
     }
 
@@ -210,7 +222,7 @@ impl Search<'_> {
             let counts = Vec::from_iter(split(&open, ROUND_GROUPS).map(|it| it.start));
             let make = |nth: usize| self.trial_of(&without(counts[nth]), Ending::Usual);
             for (count, shown) in
-                counts.iter().zip(self.outcomes(counts.len(), &make, false, reach)?)
+                counts.iter().zip(self.outcomes(counts.len(), &make, Expected::None, reach)?)
             {
                 let Some(shown) = shown else {
                     open.end = *count;

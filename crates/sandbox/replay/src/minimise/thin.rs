@@ -8,8 +8,9 @@ use cordon_native::{Event, Transcript};
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
-use super::pieces::{is_filler, length_in, words};
+use super::pieces::{is_filler, length_in};
 use super::rounds::{Group, Parts, Version, even_groups};
+use super::scout::{Expected, Stage};
 use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
 
@@ -17,8 +18,6 @@ use crate::sandbox::Ending;
 const OPTIONAL_REPLAYS_MAX: usize = 64;
 /// Joining fewer reads than this would not pay for its trial.
 const JOINED_READS_MIN: usize = 4;
-/// So many words are looked at, to guess how many trials a search will have.
-const WORDS_MAX: usize = 256;
 /// A read of filler is padding from this size on. It may stay untried in evidence of up to the next.
 const PADDING_BYTES_MIN: usize = 4 << 10;
 const PADDED_BYTES_MAX: usize = 1 << 20;
@@ -63,43 +62,46 @@ fn gather_lines(draft: &Draft, kept: &[usize], goes_on: GoesOn) -> Vec<Kept> {
 }
 
 impl Search<'_> {
-    pub(super) fn thin(mut self, mut kept: Kept, clients: Clients) -> Result<Transcript, GaveUp> {
-        let words: HashSet<_> =
-            self.reads(&kept).flat_map(words).map(|it| it.1).take(WORDS_MAX).collect();
-        self.replays.expect(words.len());
-        self.drop_parts(&mut kept, Self::clients)?;
+    pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
+        const STAGES: [Stage; 3] = [
+            |it, kept| it.drop_events(kept),
+            |it, kept| it.drop_lines(kept),
+            |it, kept| it.overwrite(kept),
+        ];
+        self.lead(&mut kept, &STAGES)?;
+        Ok(self.draft.transcript(&kept).0)
+    }
+
+    fn drop_events(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        self.drop_parts(kept, Self::clients)?;
         let clock = std::mem::take(&mut self.draft.clock);
-        if clock != self.draft.clock && !self.reproduces(&kept)? {
+        if clock != self.draft.clock && !self.reproduces(kept, Expected::All)? {
             self.draft.clock = clock;
         }
-        self.join_reads(&kept)?;
+        self.join_reads(kept)?;
         for step in [Self::overwrite_words, Self::mask] {
-            if self.has_many_secrets(&kept) {
-                self.optionally(|search| step(search, &kept));
+            if self.has_many_secrets(kept) {
+                self.optionally(|search| step(search, kept));
             }
         }
-        self.drop_reads(&mut kept)?;
+        self.drop_reads(kept)?;
 
         let (now, deadline, before) = (Instant::now(), self.deadline, self.changes);
         let left = deadline.saturating_duration_since(now);
         self.deadline = now + left / POLISHING_SHARES;
-        self.optionally(|search| search.drop_parts(&mut kept, Self::pauses));
+        self.optionally(|search| search.drop_parts(kept, Self::pauses));
         // A server may read a request's length apart from its body.
         for skipped in 0..2 {
-            self.optionally(|search| {
-                search.drop_parts(&mut kept, |it, kept| it.pairs(kept, skipped))
-            });
+            self.optionally(|search| search.drop_parts(kept, |it, kept| it.pairs(kept, skipped)));
         }
-        self.deadline = match clients {
+        self.deadline = match self.clients {
             Clients::Last => now + left / HASTY_OVERWRITING_SHARES,
             Clients::Any => deadline + OVERWRITING_TIME,
         };
         if self.changes != before {
-            self.drop_reads(&mut kept)?;
+            self.drop_reads(kept)?;
         }
-        self.hasten(&kept)?;
-        let needed = self.without_spare_lines(&kept);
-        self.overwrite(needed)
+        self.hasten(kept)
     }
 
     /// A part that had to stay may have been needed only by one that went later, so this repeats.
@@ -122,7 +124,7 @@ impl Search<'_> {
         self.draft.join_unanswered(kept, &shown.answered);
         let saves_enough = self.trial(kept).positions.len() + JOINED_READS_MIN <= before;
         if !(saves_enough
-            && self.reproduces(kept)?
+            && self.reproduces(kept, Expected::All)?
             && self.shown.overrun_bytes >= shown.overrun_bytes)
         {
             (self.draft.sends, self.shown) = (sends, shown);
@@ -138,7 +140,8 @@ impl Search<'_> {
         }
         let before = self.shown.clone();
         self.ending = Ending::Abrupt;
-        if !self.reproduces(kept)? || self.shown.overrun_bytes < before.overrun_bytes {
+        if !self.reproduces(kept, Expected::All)? || self.shown.overrun_bytes < before.overrun_bytes
+        {
             (self.ending, self.shown) = (Ending::Usual, before);
         }
         Ok(())
@@ -194,7 +197,7 @@ impl Search<'_> {
     /// Takes some events out of `kept` if the fault comes without them.
     fn try_without(&mut self, kept: &mut Kept, events: &[usize]) -> Result<bool, GaveUp> {
         let rest = without(kept, events);
-        let reproduces = self.reproduces(&rest)?;
+        let reproduces = self.reproduces(&rest, Expected::None)?;
         if reproduces {
             *kept = rest;
         }
@@ -289,7 +292,7 @@ impl Search<'_> {
     }
 
     /// One read may hold several requests, or a request with a password that the fault does not need.
-    fn without_spare_lines(&mut self, kept: &[usize]) -> Transcript {
+    fn drop_lines(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
         let Transcript { clock, events } = self.draft.transcript(kept).0;
         let (mut pieces, mut sends) = (Vec::new(), Vec::new());
         for (nth, event) in events.into_iter().enumerate() {
@@ -304,20 +307,20 @@ impl Search<'_> {
             }
             sends.resize(pieces.len(), nth);
         }
-        let mut kept = Vec::from_iter(0..pieces.len());
+        *kept = Vec::from_iter(0..pieces.len());
         self.draft = self.draft.with_events(pieces);
         (self.draft.clock, self.draft.sends) = (clock, sends);
         self.masked.clear();
         let divide =
             |goes_on| move |it: &Self, kept: &[usize]| gather_lines(&it.draft, kept, goes_on);
-        self.optionally(|search| search.drop_parts(&mut kept, divide(is_in_paragraph as GoesOn)));
+        self.optionally(|search| search.drop_parts(kept, divide(is_in_paragraph as GoesOn)));
         self.optionally(|search| {
             let mut before = usize::MAX;
             while kept.len() < std::mem::replace(&mut before, kept.len()) {
-                search.drop_parts(&mut kept, divide(is_in_record))?;
+                search.drop_parts(kept, divide(is_in_record))?;
             }
             Ok(())
         });
-        self.draft.transcript(&kept).0
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use cordon_native::{BugName, Class, Event, Transcript};
 use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, names_a_thread, of_kind};
 use super::player::{Ending, lingering};
 use super::renaming::{MADE_UP, renamings};
-use super::rewinding::Rewinders;
+use super::rewinding::Rewinder;
 use super::snapshot::Conditions;
 use super::watch::Passes;
 use super::{Outcome, Sandbox, Snapshot};
@@ -39,7 +39,7 @@ pub(super) struct Inquiry<'a> {
     pub ending: Ending,
     pub cpu: Duration,
     pub passes: Option<Passes>,
-    pub rewinders: Option<&'a Rewinders>,
+    pub rewinder: Option<&'a Rewinder>,
 }
 
 impl Inquiry<'_> {
@@ -257,7 +257,7 @@ impl Inquiry<'_> {
         imagined: &[&str],
     ) -> io::Result<Outcome> {
         let passes = self.passes.clone();
-        snapshot.replay_with(transcript, self.ending, self.cpu, passes, imagined, self.rewinders)
+        snapshot.replay_with(transcript, self.ending, self.cpu, passes, imagined, self.rewinder)
     }
 
     fn names(&self, outcome: &Outcome) -> Vec<BugName> {

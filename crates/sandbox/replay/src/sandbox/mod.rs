@@ -58,7 +58,7 @@ use lifts::{Lifts, play_past};
 pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
-pub(crate) use rewinding::Rewinders;
+pub(crate) use rewinding::{Rewinder, Rewinders};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
 pub use tls::AnyServer;
 pub(crate) use trials::{Played, TrialKey, Trials};
@@ -254,12 +254,12 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
-        rewinders: Option<&Rewinders>,
+        rewinder: Option<&Rewinder>,
     ) -> (Verdict, Progress) {
         // A verdict has far accesses alone only if its replay is finished.
         let is_enough = |it: &Outcome| !it.heard.faults.iter().any(|fault| fault.far);
         let ask = |it: &Inquiry| it.outcome_unless(|it| ending == Ending::Abrupt || is_enough(it));
-        let Some(outcome) = self.inquire(transcript, ending, cpu, rewinders, ask) else {
+        let Some(outcome) = self.inquire(transcript, ending, cpu, rewinder, ask) else {
             return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
@@ -274,9 +274,9 @@ impl Sandbox {
     }
 
     /// Returns `None` unless the server is running, and its build's library can rewind.
-    pub(crate) fn rewinders(&self, count: usize) -> Option<Rewinders> {
+    pub(crate) fn rewinders(&self) -> Option<Rewinders> {
         let snapshot = self.0.state().snapshot.clone().filter(|it| it.can_rewind);
-        snapshot.map(|it| Rewinders::new(it, count))
+        snapshot.map(Rewinders::new)
     }
 
     pub(crate) fn trials(&self) -> &Trials {
@@ -297,13 +297,13 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
-        rewinders: Option<&Rewinders>,
+        rewinder: Option<&Rewinder>,
         ask: impl Fn(&Inquiry) -> std::io::Result<Outcome>,
     ) -> Option<Outcome> {
         let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let play = |passes| {
-                ask(&Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinders })
+                ask(&Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinder })
             };
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
@@ -314,7 +314,7 @@ impl Sandbox {
         let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let (ending, passes) = (Ending::Usual, Some(Arc::new(|_: &Fault| true) as _));
-            Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinders: None }
+            Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinder: None }
                 .outcome()
         };
         sandbox.0.with_snapshot(replay).ok()

@@ -4,11 +4,11 @@
 //! `rewinding.c` has the other side. A trial can take its rewinder over, so a rewinder serves only one search, is
 //! stopped except while it is watched, and gives no verdict that another host will hear.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use super::consent::Consent;
@@ -22,68 +22,74 @@ const SET_UP_PROCESSOR: Duration = Duration::from_secs(1);
 /// A search stops rewinding once so many trials have needed an ordinary fork after all, and one in eight have.
 const DECLINED_MAX: usize = 2;
 
-/// The rewinders of one search. They end when this is dropped.
+/// What the rewinders of one search have in common.
 pub struct Rewinders {
     snapshot: Arc<Snapshot>,
-    idle: Mutex<VecDeque<Rewinder>>,
     played: AtomicUsize,
     declined: AtomicUsize,
 }
 
-struct Rewinder {
+/// One thread's rewinder, which is forked again whenever it has ended. It ends when this is dropped.
+pub struct Rewinder {
+    all: Arc<Rewinders>,
+    process: RefCell<Option<Process>>,
+}
+
+struct Process {
     snapshot: Arc<Snapshot>,
     id: u64,
     stage: Option<Stage>,
+    has_played: bool,
 }
 
 enum Stage {
     Forked(Channel, World),
-    Confined(Confined),
+    /// Its trials inherit its filter, and so ask for consent here too.
+    Confined(Confined, Consent),
+    /// Its next trial is waiting for input.
+    Ready(Confined, Box<Watch>),
 }
 
 struct Confined {
     channel: Channel,
     process: i32,
-    /// Its trials inherit its filter, and so ask for consent here too.
-    consent: Consent,
     resident_bytes: u64,
 }
 
-impl Drop for Rewinder {
+impl Drop for Process {
     fn drop(&mut self) {
         _ = self.snapshot.end(self.id);
     }
 }
 
 impl Rewinders {
-    /// Has `count` forked at once, so that they are ready by the time that they are needed.
-    pub(super) fn new(snapshot: Arc<Snapshot>, count: usize) -> Self {
-        let idle = (0..count).map_while(|_| Rewinder::fork(&snapshot).ok()).collect();
+    pub(super) fn new(snapshot: Arc<Snapshot>) -> Self {
         let (played, declined) = Default::default();
-        Self { snapshot, idle: Mutex::new(idle), played, declined }
+        Self { snapshot, played, declined }
     }
 
     pub fn have_played(&self) -> bool {
         self.played.load(Relaxed) > 0
     }
 
-    /// They take turns, so this many trials in a row give one to each.
-    pub fn idle_count(&self) -> usize {
-        self.idle().len()
-    }
-
     pub fn are_of_use(&self) -> bool {
         self.declined.load(Relaxed) <= DECLINED_MAX.max(self.played.load(Relaxed) / 8)
     }
+}
 
-    /// Ends the rewinders, so that later trials have ordinary forks.
-    pub fn retire(&self) {
-        self.declined.store(usize::MAX / 2, Relaxed);
-        self.idle().clear();
+impl Rewinder {
+    pub fn new(all: Arc<Rewinders>) -> Self {
+        Self { all, process: RefCell::default() }
     }
 
-    fn idle(&self) -> MutexGuard<'_, VecDeque<Rewinder>> {
-        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn has_played(&self) -> bool {
+        self.process.borrow().as_ref().is_some_and(|it| it.has_played)
+    }
+
+    /// Gets the next trial ready for its input, which is a third of its cost. It must then be called again every few
+    /// milliseconds until that comes, since an earlier trial may have left it something else to do.
+    pub fn prepare(&self) {
+        self.with_process(Process::prepare);
     }
 
     /// Returns `None` if the trial needs an ordinary fork.
@@ -92,52 +98,76 @@ impl Rewinders {
         snapshot: &Snapshot,
         supervise: impl Fn(&mut Watch) -> io::Result<Outcome>,
     ) -> Option<Outcome> {
-        if !std::ptr::eq(snapshot, &*self.snapshot) || !self.are_of_use() {
+        if !std::ptr::eq(snapshot, &*self.all.snapshot) {
             return None;
         }
-        let idle = self.idle().pop_front();
-        let mut rewinder = idle.or_else(|| Rewinder::fork(&self.snapshot).ok())?;
-        match rewinder.play(supervise) {
-            Ok(Outcome { stop: Some(Stop::Failed(_)), .. }) | Err(_) => {
-                self.declined.fetch_add(1, Relaxed);
-                if !self.are_of_use() {
-                    self.retire();
-                }
-                None
-            }
-            Ok(outcome) => {
-                self.played.fetch_add(1, Relaxed);
-                let is_worn = matches!(outcome.stop, Some(Stop::OverBudget | Stop::Hung));
-                self.idle().extend((!is_worn && self.are_of_use()).then_some(rewinder));
-                Some(outcome)
-            }
+        let outcome = self.with_process(|it| it.play(supervise))?;
+        self.all.played.fetch_add(1, Relaxed);
+        Some(outcome)
+    }
+
+    fn with_process<T>(&self, work: impl FnOnce(&mut Process) -> Result<T, Stop>) -> Option<T> {
+        let earlier = self.process.take();
+        if !self.all.are_of_use() {
+            return None;
         }
+        let process = earlier.map_or_else(|| Process::fork(&self.all.snapshot), Ok);
+        let done = process.and_then(|mut process| Ok((work(&mut process)?, process)));
+        let (result, process) =
+            done.inspect_err(|_| _ = self.all.declined.fetch_add(1, Relaxed)).ok()?;
+        self.process.replace(Some(process));
+        Some(result)
     }
 }
 
-impl Rewinder {
-    fn fork(snapshot: &Arc<Snapshot>) -> io::Result<Self> {
+/// After an error, the process is of no more use.
+impl Process {
+    fn fork(snapshot: &Arc<Snapshot>) -> Result<Self, Stop> {
         let Fork { id, channel, world } = snapshot.fork(Kind::ForkRewinder)?;
-        Ok(Self { snapshot: snapshot.clone(), id, stage: Some(Stage::Forked(channel, world)) })
+        let stage = Some(Stage::Forked(channel, world));
+        Ok(Self { snapshot: snapshot.clone(), id, stage, has_played: false })
     }
 
-    /// After an error, the rewinder is of no more use.
+    fn prepare(&mut self) -> Result<(), Stop> {
+        let (confined, mut watch) = self.ready()?;
+        watch.check_budget_if_due()?;
+        self.stage = Some(Stage::Ready(confined, watch));
+        Ok(())
+    }
+
     fn play(
         &mut self,
         supervise: impl Fn(&mut Watch) -> io::Result<Outcome>,
     ) -> Result<Outcome, Stop> {
-        let Confined { channel, process, consent, resident_bytes } = self.confined()?;
-        let (world, (own, far)) = (World::new(self.snapshot.uptime_ns)?, Channel::new()?);
-        channel.send(Kind::Fork, 0, &[far.as_fd(), world.0.as_fd()])?;
-        drop(far);
+        let (confined, mut watch) = self.ready()?;
         self.snapshot.rewound.fetch_add(1, Relaxed);
-        let used = processor_time_of(process);
+        let outcome = supervise(&mut watch);
+        // Its parent is stopped, so the number is still its own.
+        signal(watch.tasks.root(), libc::SIGKILL);
+        self.stage = watch.consent.take().map(|consent| Stage::Confined(confined, consent));
+        self.has_played = true;
+        match outcome? {
+            Outcome { stop: Some(failed @ Stop::Failed(_)), .. } => Err(failed),
+            outcome => Ok(outcome),
+        }
+    }
+
+    fn ready(&mut self) -> Result<(Confined, Box<Watch>), Stop> {
+        let (confined, consent) = match self.stage.take().ok_or(Stop::Ended)? {
+            Stage::Ready(confined, watch) => return Ok((confined, watch)),
+            Stage::Confined(confined, consent) => (confined, consent),
+            Stage::Forked(channel, world) => self.confine(channel, world)?,
+        };
+        let (world, (own, far)) = (World::new(self.snapshot.uptime_ns)?, Channel::new()?);
+        confined.channel.send(Kind::Fork, 0, &[far.as_fd(), world.0.as_fd()])?;
+        drop(far);
+        let process = confined.process;
         let budget = Budget {
-            baseline_bytes: resident_bytes,
-            processor: used + SET_UP_PROCESSOR,
+            baseline_bytes: confined.resident_bytes,
+            processor: processor_time_of(process) + SET_UP_PROCESSOR,
             ..Budget::new(SET_UP_PROCESSOR, budget().memory_bytes)
         };
-        let mut watch = Watch::new(own, world, Tasks::new(process, true), budget);
+        let mut watch = Box::new(Watch::new(own, world, Tasks::new(process, true), budget));
         watch.consent = Some(consent.for_one_trial());
         signal(process, libc::SIGCONT);
         let trial = watch.await_trial()?;
@@ -146,27 +176,18 @@ impl Rewinder {
             return Err(Stop::Ended);
         }
         watch.tasks = Tasks::new(trial, true);
-        let outcome = supervise(&mut watch);
-        // Its parent is stopped, so the number is still its own.
-        signal(trial, libc::SIGKILL);
-        let confined = |consent| Confined { channel, process, consent, resident_bytes };
-        self.stage = watch.consent.take().map(confined).map(Stage::Confined);
-        Ok(outcome?)
+        watch.known_folders = self.snapshot.known_folders.clone();
+        self.snapshot.finish_start_up(&mut watch)?;
+        Ok((confined, watch))
     }
 
-    fn confined(&mut self) -> Result<Confined, Stop> {
-        let mut watch = match self.stage.take().ok_or(Stop::Ended)? {
-            Stage::Confined(confined) => return Ok(confined),
-            Stage::Forked(channel, world) => Watch::of_fork(channel, world, budget()),
-        };
+    fn confine(&self, channel: Channel, world: World) -> Result<(Confined, Consent), Stop> {
+        let mut watch = Watch::of_fork(channel, world, budget());
         let niceness = self.snapshot.keep_up_with_caller()?;
         watch.await_ready()?;
         watch.tasks.set_niceness(niceness);
-        Ok(Confined {
-            process: watch.tasks.root(),
-            resident_bytes: watch.tasks.usage(0).resident_bytes,
-            consent: watch.consent.take().ok_or(Stop::Ended)?,
-            channel: watch.channel,
-        })
+        let (process, resident_bytes) = (watch.tasks.root(), watch.tasks.usage(0).resident_bytes);
+        let consent = watch.consent.take().ok_or(Stop::Ended)?;
+        Ok((Confined { channel: watch.channel, process, resident_bytes }, consent))
     }
 }

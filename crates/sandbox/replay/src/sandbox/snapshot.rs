@@ -18,7 +18,7 @@ use super::jail::{Jail, Namespaces};
 use super::lacks::{KnownFolders, Lacks, MEMORY};
 use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
-use super::rewinding::Rewinders;
+use super::rewinding::Rewinder;
 use super::start_up::{self, LeftOut};
 use super::supplies::Supplies;
 use super::tasks::{Tasks, set_group_niceness, signal};
@@ -302,10 +302,10 @@ impl Snapshot {
         processor: Duration,
         passes: Option<Passes>,
         imagined: &[&str],
-        rewinders: Option<&Rewinders>,
+        rewinder: Option<&Rewinder>,
     ) -> io::Result<Outcome> {
         let play = |manner| {
-            self.in_fork(processor, rewinders, |watch, Outcome { progress, outlook, .. }| {
+            self.in_fork(processor, rewinder, |watch, Outcome { progress, outlook, .. }| {
                 watch.peers.handshakes.manner = manner;
                 if passes.is_some() {
                     watch.passes.clone_from(&passes);
@@ -334,16 +334,16 @@ impl Snapshot {
     pub(super) fn in_fork(
         &self,
         processor: Duration,
-        rewinders: Option<&Rewinders>,
+        rewinder: Option<&Rewinder>,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
-        let mut outcome = self.in_unharmed_fork(processor, rewinders, &play)?;
+        let mut outcome = self.in_unharmed_fork(processor, rewinder, &play)?;
         let mut standing = Vec::from_iter(outcome.heard.faults.iter().map(|it| it.name));
         let mut ways = 1..=outcome.other_ways;
         while !standing.is_empty()
             && let Some(way) = ways.next()
         {
-            let again = self.in_unharmed_fork(processor, rewinders, |watch, outcome| {
+            let again = self.in_unharmed_fork(processor, rewinder, |watch, outcome| {
                 watch.world.set(Word::Refuses, way)?;
                 play(watch, outcome)
             })?;
@@ -357,13 +357,13 @@ impl Snapshot {
     fn in_unharmed_fork(
         &self,
         processor: Duration,
-        rewinders: Option<&Rewinders>,
+        rewinder: Option<&Rewinder>,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
-        let first = self.in_one_fork(processor, rewinders, &play)?;
+        let first = self.in_one_fork(processor, rewinder, &play)?;
         let has_ended = matches!(first.stop, Some(Stop::Ended | Stop::Failed(_)));
         if has_ended && !first.heard.has_met_limit() {
-            self.in_one_fork(processor, rewinders, &play)
+            self.in_one_fork(processor, rewinder, &play)
         } else {
             Ok(first)
         }
@@ -372,15 +372,11 @@ impl Snapshot {
     fn in_one_fork(
         &self,
         processor: Duration,
-        rewinders: Option<&Rewinders>,
+        rewinder: Option<&Rewinder>,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
         let supervise = |watch: &mut Watch| self.supervise(watch, processor, &play);
-        let rewound = |watch: &mut Watch| {
-            watch.known_folders = self.known_folders.clone();
-            self.finish_start_up(watch).and_then(|()| supervise(watch))
-        };
-        if let Some(outcome) = rewinders.and_then(|it| it.play(self, rewound)) {
+        if let Some(outcome) = rewinder.and_then(|it| it.play(self, supervise)) {
             return self.files.check().map(|()| outcome);
         }
         let Fork { id, channel, world } = self.take_fork()?;
@@ -436,7 +432,7 @@ impl Snapshot {
         self.finish_start_up(watch)
     }
 
-    fn finish_start_up(&self, watch: &mut Watch) -> io::Result<()> {
+    pub(super) fn finish_start_up(&self, watch: &mut Watch) -> io::Result<()> {
         if let Some(bytes) = self.lone_bytes {
             watch.tasks.assume_alone();
             watch.budget.baseline_bytes = bytes;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use cordon_native::{BugName, Fault, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Fault, Transcript, Verdict};
 
 use super::player::{Ending, Progress};
 
@@ -29,9 +29,17 @@ impl TrialKey {
 #[derive(Clone)]
 pub struct Played {
     pub began: Instant,
+    /// Its budget.
+    pub cpu: Duration,
     pub may_be_rewound: bool,
     pub verdict: Verdict,
     pub progress: Progress,
+}
+
+impl Played {
+    pub fn is_exhausted(&self) -> bool {
+        self.verdict == Verdict::Abstained(Abstention::OverBudget)
+    }
 }
 
 #[derive(Default)]
