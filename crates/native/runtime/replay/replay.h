@@ -413,6 +413,8 @@ void prepare_snapshot(int landlock_rules);
 
 /* Comes before the process is confined. */
 void prepare_rewinding(void);
+/* Says whether the snapshot's next fork inherits the copies of its pages, which are made when the first is to. */
+void offer_copies(bool is_offered);
 /* Returns in a new process for each trial, with its channel and its world. The memory is then as it was at this call. */
 const int *await_trial(void);
 

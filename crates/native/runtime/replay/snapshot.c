@@ -36,7 +36,8 @@ static void end_replay(uint64_t id) {
 }
 
 /* Returns whether this is the new process. If the fork fails, the supervisor sees its channel close. */
-static bool fork_replay(uint64_t id) {
+static bool fork_replay(uint64_t id, bool rewinds) {
+    offer_copies(rewinds);
     for (size_t at = 0; at < REPLAYS_MAX; at++) {
         if (replays[at].process) continue;
         /* The C library's fork would run the server's handlers, and forget the frozen threads. */
@@ -128,7 +129,7 @@ static void become_snapshot(void) {
         } else if (request.kind == MESSAGE_ARM) {
             enter_world(received[0]);
             cordon_replay_arm();
-        } else if (fork_replay(request.id)) {
+        } else if (fork_replay(request.id, request.kind == MESSAGE_FORK_REWINDER)) {
             const bool rewinds = request.kind == MESSAGE_FORK_REWINDER;
             if (rewinds) become_rewinder(received);
             RAW(rt_sigaction, SIGCHLD, server_action, NULL, sizeof(uint64_t));

@@ -327,6 +327,13 @@ impl<'a> Replays<'a> {
         Ok(shown)
     }
 
+    /// Has the forks made that [`Self::confirms`] will take.
+    pub fn expect_end(&self) {
+        if self.rewinders.borrow().as_ref().is_some_and(|it| it.are_of_use()) {
+            self.sandbox.keep_forks_ready(2 + SAMPLE_TRIALS);
+        }
+    }
+
     /// A rewound trial that misses the fault makes a part stay, and one that finds it wrongly spoils the evidence. So
     /// the evidence must have its fault in each rewinder and in an ordinary fork, and a sample of the trials that lacked
     /// it must do so in ordinary forks too. If one differs, no later search of this sandbox rewinds.

@@ -55,6 +55,9 @@ impl Search<'_> {
                 let start = Rc::new((self.clone(), kept.clone()));
                 self.role.replace(Role::Leader { start, stages: &stages[nth..], rounds: vec![] });
             }
+            if nth + 1 == stages.len() {
+                self.replays.expect_end();
+            }
             stage(self, kept)?;
         }
         Ok(())

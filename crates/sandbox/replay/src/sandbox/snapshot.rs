@@ -281,8 +281,10 @@ impl Snapshot {
 
     fn take_fork(&self) -> io::Result<Fork> {
         let mut spares = self.spares();
-        spares.push_back(self.fork(Kind::Fork)?);
-        Ok(spares.pop_front().expect("one has just been added"))
+        if spares.len() <= 1 {
+            spares.push_back(self.fork(Kind::Fork)?);
+        }
+        Ok(spares.pop_front().expect("there is at least one"))
     }
 
     pub(super) fn end(&self, id: u64) -> io::Result<()> {
