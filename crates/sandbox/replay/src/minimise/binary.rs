@@ -8,6 +8,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 
+use super::framing::{Chance, chance};
 use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, own_part};
 use super::overwrite::Patch;
 use super::pieces::{Piece, is_text, lines, runs};
@@ -22,9 +23,22 @@ const DISTANCES_MAX: usize = 8;
 /// A distance counts only if so many bytes repeat at it.
 const COPIES_MIN: usize = 8;
 
+/// A byte with more copies than this is probably in each record's header.
+const FRAMING_COPIES_MIN: usize = 4;
+/// The first round has this many groups of unlikely bytes, twice as many of likelier ones, and tries up to so many likely bytes by themselves.
+const FIRST_GROUPS: usize = 8;
+const FIRST_SINGLES_MAX: usize = 128;
+/// Bytes that could all be stand-ins may be a value by themselves, as flags are, if they have so many runs.
+const FLAG_RUNS_MIN: usize = 8;
+
 /// A count or a length must not grow, or the replay might outgrow a witness's budget.
 fn made_up_byte(byte: u8) -> u8 {
     if byte >= b'0' { b'0' } else { byte.min(1) }
+}
+
+/// Whether the bytes could all be stand-ins.
+pub(super) fn is_made_up(bytes: &[u8]) -> bool {
+    bytes.iter().all(|it| made_up_byte(*it) == *it)
 }
 
 /// For each byte, the position of the first of those that it is a copy of, or its own.
@@ -50,12 +64,6 @@ fn originals(bytes: &[u8]) -> Vec<usize> {
     sources
 }
 
-/// Lengths and tags are small, or follow a zero. This guess only puts trials in a good order.
-fn may_be_framing(bytes: &[u8], at: usize) -> bool {
-    let before = &bytes[at.saturating_sub(2)..at];
-    before.last() == Some(&0) || at < 6 || (bytes[at] < 8 && before.iter().any(|it| *it < 8))
-}
-
 impl Search<'_> {
     /// A run of equal bytes goes or stays as one, and together with its copies. Those tell nothing more, and a fault
     /// may need them only to be equal.
@@ -63,23 +71,30 @@ impl Search<'_> {
         let runs = Vec::from_iter(self.binary_runs(kept));
         let bytes = Vec::from_iter(runs.iter().flat_map(|it| it.1).copied());
         let (originals, mut start) = (originals(&bytes), 0);
-        let (mut patches, mut numbers) = (Vec::<(bool, Patch)>::new(), HashMap::new());
+        let (mut patches, mut numbers) = (Vec::<(Chance, Patch)>::new(), HashMap::new());
         for (place, run) in runs {
             if made_up_byte(run[0]) != run[0] {
                 let nth = *numbers.entry((originals[start], run.len())).or_insert(patches.len());
                 if nth == patches.len() {
                     let patch =
                         Patch { places: vec![], bytes: vec![made_up_byte(run[0]); run.len()] };
-                    patches.push((may_be_framing(&bytes, start), patch));
+                    patches.push((chance(&self.draft.contents(place.0), place.1), patch));
                 }
                 patches[nth].1.places.push(place);
-                patches[nth].0 |= patches[nth].1.places.len() > 4;
+                if patches[nth].1.places.len() > FRAMING_COPIES_MIN {
+                    patches[nth].0 = Chance::Good;
+                }
             }
             start += run.len();
         }
         patches.sort_by_key(|it| it.0);
-        let (plain, count) = (patches.partition_point(|it| !it.0), patches.len());
-        let first = split(&(0..plain), 8).chain(split(&(plain..count), 16)).collect();
+        let [fair, good] =
+            [Chance::Fair, Chance::Good].map(|of| patches.partition_point(|it| it.0 < of));
+        let first = split(&(0..fair), FIRST_GROUPS)
+            .chain(split(&(fair..good), 2 * FIRST_GROUPS))
+            .chain(split(&(good..patches.len()), FIRST_SINGLES_MAX))
+            .map(Vec::from_iter)
+            .collect();
         let patches = Vec::from_iter(patches.into_iter().map(|it| it.1));
         self.patch_from(first, kept, &patches)
     }
@@ -152,7 +167,10 @@ impl Search<'_> {
         });
         let alike = lines.flat_map(|line| runs(line, |byte| made_up_byte(*byte) == *byte));
         alike.filter(|it| made_up_byte(it.1[0]) == it.1[0]).filter_map(|((at, offset), run)| {
-            let is_changed = |nth: &usize| run[*nth] != originals[at][offset + nth];
+            let mut unchanged =
+                originals[at][offset..][..run.len()].split(|it| !is_made_up(&[*it]));
+            let has_flags = unchanged.any(|it| it.chunk_by(u8::eq).count() >= FLAG_RUNS_MIN);
+            let is_changed = |nth: &usize| has_flags || run[*nth] != originals[at][offset + nth];
             let (first, last) =
                 ((0..run.len()).find(is_changed)?, (0..run.len()).rfind(is_changed)?);
             Some(((at, offset + first), &run[first..=last]))

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cordon_native::{Clock, Event, Transcript};
 
+use super::mask::SECRET_BYTES_MIN;
 use super::pieces::is_text;
 use crate::sandbox::is_answer;
 
@@ -15,6 +16,11 @@ pub const CALLERS_MAX: usize = 8;
 /// The steps into which [`Manner::Ticking`] cuts a pause, and the most pauses that it cuts.
 const TICKS: usize = 64;
 const TICKING_PAUSES_MAX: usize = 8;
+
+/// A request is read piecemeal if it has so many reads of a byte or two, or so many of binary data in so few bytes.
+const TINY_READS_MIN: usize = 4;
+const FRAGMENTS_MIN: usize = 16;
+const FRAGMENTED_BYTES_MAX: usize = 32 << 10;
 
 /// Whose an event is. Time belongs to nobody.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +67,8 @@ pub struct Draft {
     pub clock: Clock,
     /// Neighbouring reads or pauses that have the same number here are played as one.
     pub sends: Vec<usize>,
+    /// For each event that was joined from many small reads of binary data, the length of each.
+    pub seams: BTreeMap<usize, Vec<usize>>,
     /// What comes before the first client is the end of a worker's start-up, without which it serves nobody.
     pub has_start_up: bool,
     is_ticking: bool,
@@ -95,7 +103,7 @@ impl Draft {
             Some(*time)
         });
         let (times_ns, sends) = (times_ns.collect(), (0..events.len()).collect());
-        let (suspects, clock, has_start_up, is_ticking) = Default::default();
+        let (suspects, clock, seams, has_start_up, is_ticking) = Default::default();
         Self {
             events,
             owners,
@@ -103,15 +111,11 @@ impl Draft {
             suspects,
             clock,
             sends,
+            seams,
             has_start_up,
             is_ticking,
             times_ns,
         }
-    }
-
-    /// A draft of other events for the same server.
-    pub fn with_events(&self, events: Vec<Event>) -> Self {
-        Self { has_start_up: self.has_start_up, ..Self::new(events) }
     }
 
     pub fn after_start_up(&self, kept: Kept) -> Kept {
@@ -184,14 +188,63 @@ impl Draft {
         }
     }
 
-    /// Also joins each read of binary data to the next of those `kept`, unless it was `answered`.
+    /// Also joins each read of binary data or of a byte or two to the next of those `kept`, unless it was `answered`.
     pub fn join_unanswered(&mut self, kept: &[usize], answered: &BTreeSet<usize>) {
         let goes_on = |at: &usize, next: &usize| self.runs_on(*at, *next) && !answered.contains(at);
         let is_binary = |at: &usize| self.input(*at).is_some_and(|it| !is_text(it));
-        let requests = kept.chunk_by(goes_on).filter(|it| it.iter().any(is_binary));
+        let requests =
+            kept.chunk_by(goes_on).filter(|it| it.iter().any(is_binary) || self.is_piecemeal(it));
         for request in Vec::from_iter(requests) {
             request.iter().for_each(|at| self.sends[*at] = self.sends[request[0]]);
         }
+    }
+
+    /// Whether these reads are so many or so small that the server must have chosen where they end.
+    fn is_piecemeal(&self, reads: &[usize]) -> bool {
+        let reads = Vec::from_iter(reads.iter().filter_map(|at| self.input(*at)));
+        let bytes: usize = reads.iter().map(|it| it.len()).sum();
+        let is_binary = reads.iter().any(|it| !is_text(it));
+        (reads.len() >= TINY_READS_MIN && bytes < SECRET_BYTES_MIN * reads.len())
+            || (is_binary && reads.len() >= FRAGMENTS_MIN && bytes <= FRAGMENTED_BYTES_MAX)
+    }
+
+    /// The runs of such reads that are played as one. Hardly any of them can go by itself.
+    pub fn piecemeal<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = &'a [usize]> {
+        let sends = kept.chunk_by(|one, next| self.sends[*one] == self.sends[*next]);
+        sends.filter(|it| self.is_piecemeal(it))
+    }
+
+    /// Makes the draft hold only what is `kept`, with each event as it is played, and then cut into what `cut` returns.
+    /// That is given the bytes of each read, and its seams. The pieces are still played as one.
+    pub fn recut(&mut self, kept: &mut Kept, cut: impl Fn(&Bytes, &[usize]) -> Vec<Bytes>) {
+        let is_binary = |reads: &&[usize]| reads.iter().any(|at| !is_text(&self.contents(*at)));
+        let lengths = |reads: &[usize]| reads.iter().map(|at| self.contents(*at).len()).collect();
+        let joined = self.piecemeal(kept).filter(is_binary);
+        let mut seams = self.seams.clone();
+        seams.extend(joined.map(|reads| (reads[reads.len() - 1], lengths(reads))));
+        let (Transcript { clock, events }, positions) = self.transcript(kept);
+        let (mut pieces, mut sends, mut uncut) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (nth, (event, at)) in events.into_iter().zip(positions).enumerate() {
+            if let Event::Data { connection, bytes } = event {
+                let seams = seams.remove(&at).unwrap_or_default();
+                let reads = cut(&bytes, &seams);
+                uncut.extend(
+                    (reads.len() == 1 && !seams.is_empty()).then_some((pieces.len(), seams)),
+                );
+                pieces.extend(reads.into_iter().map(|bytes| Event::Data { connection, bytes }));
+            } else {
+                pieces.push(event);
+            }
+            sends.resize(pieces.len(), nth);
+        }
+        *kept = Vec::from_iter(0..pieces.len());
+        *self = Self {
+            clock,
+            sends,
+            seams: uncut,
+            has_start_up: self.has_start_up,
+            ..Self::new(pieces)
+        };
     }
 
     /// Also returns the position in the recording of each event, or of its last part.

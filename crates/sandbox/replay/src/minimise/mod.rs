@@ -8,6 +8,7 @@ mod binary;
 mod bulk;
 mod draft;
 mod find;
+mod framing;
 mod mask;
 mod overwrite;
 mod pieces;

@@ -14,8 +14,11 @@ use cordon_native::Event;
 use super::bulk::TRIED_PARTS_MAX;
 use super::draft::{Draft, Kept};
 use super::pieces::{Piece, Place};
-use super::rounds::{Group, Parts, Version, even_groups, split};
+use super::rounds::{Group, Parts, Version, each_alone, even_groups, split};
 use super::{GaveUp, Search};
+
+/// The last step's rounds have this many trials, or so great a share of them.
+const RETRIES_AT_ONCE: usize = 8;
 
 /// The same bytes are to be written at each place.
 #[derive(Clone)]
@@ -32,6 +35,8 @@ pub(super) struct Refused {
     original: Bytes,
     /// How many times the draft had changed by then.
     changes: u64,
+    /// Whether it was spare once. It then stays only because of another patch, and is the likeliest to be spare again.
+    has_rival: bool,
 }
 
 impl Patch {
@@ -41,9 +46,9 @@ impl Patch {
     }
 }
 
-fn apply(draft: &Draft, patches: &[Patch], version: &mut Version, groups: &[Group]) {
+fn apply(draft: &Draft, patches: &[Patch], version: &mut Version, parts: &[usize]) {
     let mut reads = BTreeMap::new();
-    for Patch { places, bytes } in groups.iter().flat_map(|it| &patches[it.clone()]) {
+    for Patch { places, bytes } in parts.iter().map(|nth| &patches[*nth]) {
         for &(at, offset) in places {
             let copy = || version.reads.get(&at).unwrap_or(&draft.contents(at)).to_vec();
             reads.entry(at).or_insert_with(copy)[offset..][..bytes.len()].copy_from_slice(bytes);
@@ -54,10 +59,8 @@ fn apply(draft: &Draft, patches: &[Patch], version: &mut Version, groups: &[Grou
 
 impl Search<'_> {
     pub(super) fn overwrite(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
-        let transcript = self.draft.transcript(kept).0;
-        *kept = Vec::from_iter(0..transcript.events.len());
-        self.draft = self.draft.with_events(transcript.events);
-        (self.draft.clock, self.refused, self.untried) = (transcript.clock, Vec::new(), Vec::new());
+        self.draft.recut(kept, |read, _| vec![read.clone()]);
+        (self.refused, self.untried) = (Vec::new(), Vec::new());
         let originals = Vec::from_iter(kept.iter().map(|at| self.draft.contents(*at)));
         self.overwrite_certificates(kept)?;
         // Long binary data has thousands of words by chance, which need no trials if it turns out to be all needed.
@@ -68,14 +71,26 @@ impl Search<'_> {
             self.overwrite_text(kept)?;
             self.overwrite_binary(kept)?;
         }
+        if !self.is_scout() {
+            self.replays.expect_end();
+        }
+        self.overwrite_short_words(kept)?;
         self.overwrite_checked_forms(kept)?;
         self.overwrite_random_bytes(kept)?;
         self.optionally(|search| search.level_numbers(kept));
+        self.level_stand_ins(kept, &originals)?;
         loop {
-            self.level_stand_ins(kept, &originals)?;
-            if !self.retry_refused(kept)? {
+            let before = self.changes;
+            while self.retry_refused(kept)? {
+                self.level_stand_ins(kept, &originals)?;
+            }
+            if self.changes == before || self.untried.is_empty() {
                 return Ok(());
             }
+            // The sample on whose word these stayed may be among the parts that are now spare.
+            let untried = std::mem::take(&mut self.untried);
+            self.patch(kept, &untried)?;
+            self.level_stand_ins(kept, &originals)?;
         }
     }
 
@@ -112,8 +127,8 @@ impl Search<'_> {
         kept: &[usize],
         reads: &[(usize, Bytes)],
     ) -> Result<(), GaveUp> {
-        let spare = |_: &Draft, version: &mut Version, groups: &[Group]| {
-            version.reads.extend(groups.iter().flat_map(|it| reads[it.clone()].iter().cloned()));
+        let spare = |_: &Draft, version: &mut Version, parts: &[usize]| {
+            version.reads.extend(parts.iter().map(|nth| reads[*nth].clone()));
         };
         self.rounds(even_groups(reads.len()), &mut kept.into(), Parts::Contents, &spare).map(drop)
     }
@@ -150,7 +165,7 @@ impl Search<'_> {
 
     /// Applies patches that only change stand-ins. Most faults come with them all, and none is tried again.
     pub(super) fn level(&mut self, kept: &[usize], patches: &[Patch]) -> Result<(), GaveUp> {
-        let all = split(&(0..patches.len()), 1).collect();
+        let all = split(&(0..patches.len()), 1).map(Vec::from_iter).collect();
         self.try_patches(all, kept, patches, Parts::StandIns).map(drop)
     }
 
@@ -162,8 +177,8 @@ impl Search<'_> {
         patches: &[Patch],
         parts: Parts,
     ) -> Result<(Vec<Refused>, Vec<usize>), GaveUp> {
-        let spare = |draft: &Draft, version: &mut Version, groups: &[Group]| {
-            apply(draft, patches, version, groups);
+        let spare = |draft: &Draft, version: &mut Version, parts: &[usize]| {
+            apply(draft, patches, version, parts);
         };
         let stayed = self.rounds(first, &mut kept.into(), parts, &spare)?;
         let words = patches.iter().filter(|it| it.bytes.iter().any(|byte| *byte != it.bytes[0]));
@@ -171,24 +186,45 @@ impl Search<'_> {
         self.stand_ins.extend(written.map(|it| it.bytes.clone()));
         let refused = stayed.refused.into_iter().map(|(nth, changes)| {
             let patch = patches[nth].clone();
-            Refused { original: patch.target(&self.draft), patch, changes }
+            Refused {
+                original: patch.target(&self.draft),
+                patch,
+                changes,
+                has_rival: stayed.rivals.contains(&nth),
+            }
         });
         Ok((refused.collect(), stayed.parked))
     }
 
-    /// Returns whether anything changed. A patch whose bytes have been overwritten in part is left out, since that was
-    /// done by smaller patches, which cover the rest too.
+    /// Tries again each refusal that is older than the last change, and returns whether that changed anything. A change
+    /// outdates the trials before it, so this takes a few at a time, begins with the likeliest, and stops at the first.
+    ///
+    /// A patch whose bytes have been overwritten in part is left out, since that was done by smaller patches, which
+    /// cover the rest too.
     fn retry_refused(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
         let before = self.changes;
         self.refused.retain(|it| it.patch.target(&self.draft) == it.original);
-        let stale = self.refused.extract_if(.., |it| it.changes != before);
-        let patches = Vec::from_iter(stale.map(|it| it.patch));
-        let each_alone = Vec::from_iter((0..patches.len()).map(|nth| nth..nth + 1));
-        if self.patch_each(each_alone, kept, &patches)? {
-            // The sample on whose word these stayed may be among the parts that are now spare.
-            let untried = std::mem::take(&mut self.untried);
-            self.patch(kept, &untried)?;
+        self.refused.sort_by_key(|it| !it.has_rival);
+        loop {
+            let at_once = RETRIES_AT_ONCE.max(self.refused.len() / RETRIES_AT_ONCE);
+            let stale = self.refused.extract_if(.., |it| it.changes != before).take(at_once);
+            let (patches, rivals): (Vec<_>, Vec<_>) =
+                stale.map(|it| (it.patch, it.has_rival)).unzip();
+            if patches.is_empty() {
+                return Ok(false);
+            }
+            let (mut refused, _) =
+                self.try_patches(each_alone(patches.len()), kept, &patches, Parts::Contents)?;
+            for it in &mut refused {
+                it.has_rival |= patches
+                    .iter()
+                    .zip(&rivals)
+                    .any(|(patch, had)| *had && patch.places == it.patch.places);
+            }
+            self.refused.extend(refused);
+            if self.changes != before {
+                return Ok(true);
+            }
         }
-        Ok(self.changes != before)
     }
 }

@@ -28,11 +28,11 @@ pub(super) struct Version {
     pub reads: BTreeMap<usize, Bytes>,
 }
 
-/// Neighbouring parts, by their numbers.
-pub(super) type Group = Range<usize>;
+/// Some parts, by their numbers.
+pub(super) type Group = Vec<usize>;
 
 /// Makes a version do without some parts.
-pub(super) type Spare<'a> = &'a dyn Fn(&Draft, &mut Version, &[Group]);
+pub(super) type Spare<'a> = &'a dyn Fn(&Draft, &mut Version, &[usize]);
 
 pub(super) enum Parts<'a> {
     /// They are dropped, and each has these contents.
@@ -50,11 +50,16 @@ pub(super) enum Parts<'a> {
 pub(super) struct Stayed {
     /// Each part that was refused, with how many times the draft had changed by then.
     pub refused: Vec<(usize, u64)>,
+    /// The parts that were spare at one time, but perhaps not together with some other.
+    pub rivals: HashSet<usize>,
     /// The parts that have not been tried alone, because the rounds ended early.
     pub parked: Vec<usize>,
 }
 
-pub(super) fn split(group: &Group, ways: usize) -> impl Iterator<Item = Group> + use<> {
+pub(super) fn split(
+    group: &Range<usize>,
+    ways: usize,
+) -> impl Iterator<Item = Range<usize>> + use<> {
     let (start, length, ways) = (group.start, group.len(), ways.min(group.len()));
     (0..ways).map(move |nth| start + nth * length / ways..start + (nth + 1) * length / ways)
 }
@@ -65,15 +70,33 @@ fn is_dense(refused: usize, tried: usize) -> bool {
 
 /// The first round's groups for so many parts, if nothing is known of them.
 pub(super) fn even_groups(count: usize) -> Vec<Group> {
-    split_all(std::slice::from_ref(&(0..count)), 1)
+    split_all(&[Vec::from_iter(0..count)], 1)
 }
 
-/// Where most groups are refused, halving would only add rounds and trials on the way to single parts.
+pub(super) fn each_alone(count: usize) -> Vec<Group> {
+    (0..count).map(|nth| vec![nth]).collect()
+}
+
+/// Quarters find a part in as few trials as halves do, and in half the rounds. Where most groups are refused, even those
+/// would only add rounds and trials on the way to single parts.
 fn split_all(refused: &[Group], tried: usize) -> Vec<Group> {
-    let dense_ways = if is_dense(refused.len(), tried) { 4 } else { 2 };
+    let dense_ways = if is_dense(refused.len(), tried) { 8 } else { 4 };
     let ways = (ROUND_GROUPS / refused.len().max(1)).max(dense_ways);
-    let split = |it: &Group| split(it, if it.len() < 2 * ways { it.len() } else { ways });
-    refused.iter().flat_map(split).collect()
+    let ways_for = |it: &Group| if it.len() < 2 * ways { it.len() } else { ways };
+    refused
+        .iter()
+        .flat_map(|it| split(&(0..it.len()), ways_for(it)).map(|some| it[some].to_vec()))
+        .collect()
+}
+
+/// Groups that were spare before a conflict mostly still are, apart from the first. So single parts are tried together.
+fn regrouped(groups: Vec<Group>) -> Vec<Group> {
+    let (first, others) = groups.split_at(groups.len().min(1));
+    let (singles, larger): (Vec<_>, Vec<_>) = others.iter().cloned().partition(|it| it.len() == 1);
+    let joined = even_groups(singles.len())
+        .into_iter()
+        .map(|it| it.iter().map(|nth| singles[*nth][0]).collect());
+    first.iter().cloned().chain(larger).chain(joined).collect()
 }
 
 /// Keeps a flood of equal events from having a trial each. An event gives away nothing if it equals one that has had to
@@ -90,10 +113,10 @@ impl<'a> Repeats<'a> {
         if groups.iter().map(Group::len).sum::<usize>() <= ROUND_GROUPS {
             return groups;
         }
-        groups.sort_by_key(|it| it.start);
+        groups.sort_by_key(|it| it[0]);
         let mut seen = HashSet::new();
         groups.retain(|group| {
-            let all = contents[group.clone()].iter().map(Vec::as_slice);
+            let all = group.iter().map(|nth| &contents[*nth][..]);
             let open = Vec::from_iter(all.filter(|it| !self.needed.contains(it)));
             let is_new = open.iter().any(|it| !seen.contains(it));
             self.waiting.extend((!is_new && !open.is_empty()).then(|| group.clone()));
@@ -116,7 +139,7 @@ impl Search<'_> {
     ) -> Result<Stayed, GaveUp> {
         let reach = if let Parts::Events(_) = parts { 0 } else { self.shown.overrun_bytes };
         let (mut taken, mut stayed, mut repeats) =
-            (Vec::new(), Stayed::default(), Repeats::default());
+            (Vec::<Group>::new(), Stayed::default(), Repeats::default());
         let mut is_cut_short = false;
         let mut is_hopeful = matches!(parts, Parts::StandIns);
         while !groups.is_empty() || !taken.is_empty() {
@@ -126,7 +149,7 @@ impl Search<'_> {
                 *left -= groups.len();
             }
             let mut hoped = Version { kept: kept.clone(), reads: BTreeMap::new() };
-            spare(&self.draft, &mut hoped, &taken);
+            spare(&self.draft, &mut hoped, &taken.concat());
             let expected = match (taken.is_empty(), std::mem::take(&mut is_hopeful)) {
                 (false, _) => Expected::Premise,
                 (true, true) => Expected::All,
@@ -135,7 +158,9 @@ impl Search<'_> {
             let mut outcomes = self.round(&hoped, expected, &groups, spare, reach)?;
             if !taken.is_empty() {
                 let Some(shown) = outcomes.remove(0) else {
-                    groups.extend(self.take_compatible(kept, &mut taken, spare, reach)?);
+                    let others = self.take_compatible(kept, &mut taken, spare, reach)?;
+                    stayed.rivals.extend(others.iter().filter(|it| it.len() == 1).flatten());
+                    groups.extend(regrouped(others));
                     continue;
                 };
                 self.adopt(kept, hoped, shown);
@@ -145,7 +170,7 @@ impl Search<'_> {
             for (group, outcome) in groups.into_iter().zip(outcomes) {
                 match (outcome, group.len()) {
                     (Some(_), _) => taken.push(group),
-                    (None, 1) => stayed.refused.push((group.start, self.changes)),
+                    (None, 1) => stayed.refused.push((group[0], self.changes)),
                     (None, _) => refused.push(group),
                 }
             }
@@ -180,11 +205,11 @@ impl Search<'_> {
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
         let is_unproved = expected == Expected::Premise;
         let make = |nth: usize| {
-            let group = nth.checked_sub(is_unproved.into()).map_or(&[][..], |at| &groups[at..=at]);
+            let group = nth.checked_sub(is_unproved.into()).map_or(&[][..], |at| &groups[at]);
             let mut version = base.clone();
             spare(&self.draft, &mut version, group);
             // A part stays if its own trial fails. So that waits for a fault that comes later, as behind a wrong password.
-            let is_alone = matches!(group, [it] if it.len() == 1) && self.optional_trials.is_none();
+            let is_alone = group.len() == 1 && self.optional_trials.is_none();
             let ending = if is_alone { Ending::Usual } else { self.ending };
             Trial { is_decisive: is_alone, ..self.trial_of(&version, ending) }
         };
@@ -213,7 +238,7 @@ impl Search<'_> {
     ) -> Result<Vec<Group>, GaveUp> {
         let without = |count: usize| {
             let mut version = Version { kept: kept.clone(), reads: BTreeMap::new() };
-            spare(&self.draft, &mut version, &taken[..count]);
+            spare(&self.draft, &mut version, &taken[..count].concat());
             version
         };
         // All of them may do after all, if the fault is only later without them.

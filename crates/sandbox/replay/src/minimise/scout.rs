@@ -55,12 +55,13 @@ impl Search<'_> {
                 let start = Rc::new((self.clone(), kept.clone()));
                 self.role.replace(Role::Leader { start, stages: &stages[nth..], rounds: vec![] });
             }
-            if nth + 1 == stages.len() {
-                self.replays.expect_end();
-            }
             stage(self, kept)?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_scout(&self) -> bool {
+        matches!(*self.role.borrow(), Role::Scout { .. })
     }
 
     /// Returns what each of `count` trials has shown. The outcomes are the same on any number of cores.

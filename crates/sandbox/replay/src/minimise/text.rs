@@ -13,6 +13,9 @@ use super::{GaveUp, Search};
 /// A word of this length gets the care of a victim's even on one connection, which may be a proxy's. An attack has few.
 const LONG_WORD_BYTES_MIN: usize = 8;
 
+/// So many shorter words than any secret may be one, if they are in a row.
+const ROW_WORDS_MIN: usize = 3;
+
 /// Gives the `serial`th made-up word for a model, if there are so many.
 type MakeUp = fn(usize, &[u8]) -> Option<Vec<u8>>;
 
@@ -64,6 +67,13 @@ fn untagged_words(read: Piece) -> impl Iterator<Item = Piece> {
     let words = lines(read).filter(|line| is_text(line.1)).flat_map(words);
     let long = words.filter(|word| word.1.len() > LONG_WORD_BYTES_MIN);
     long.map(|((at, offset), word)| ((at, offset + 1), &word[1..]))
+}
+
+/// The short words of a line that are in rows, as the digits of a spaced number are.
+fn rows_of_short_words(line: Piece) -> Vec<Piece> {
+    let words = Vec::from_iter(words(line));
+    let rows = words.split(|it| it.1.len() >= SECRET_BYTES_MIN);
+    rows.filter(|it| it.len() >= ROW_WORDS_MIN).flatten().copied().collect()
 }
 
 /// The runs of UTF-8 characters that are not ASCII. To overwrite a part of a character makes the whole text invalid.
@@ -127,6 +137,23 @@ impl Search<'_> {
         self.patch(kept, &patches.concat())
     }
 
+    /// There are too few short words for each to have its own stand-in. So they become zeroes, or else ones and `a`s.
+    pub(super) fn overwrite_short_words(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let zeroes: MakeUp = |_, model| Some(vec![b'0'; model.len()]);
+        for make_up in [zeroes, word_like] {
+            let lengths: HashSet<_> = self.reads(kept).flat_map(lengths).collect();
+            let lines = self.reads(kept).flat_map(lines).filter(|it| is_text(it.1));
+            let words = lines.flat_map(rows_of_short_words).filter(|it| !lengths.contains(it));
+            let patch = |(word, places): (&[u8], _)| {
+                let bytes = make_up(0, word).filter(|it| it != word)?;
+                word.iter().any(|it| *it != b'0').then_some(Patch { places, bytes })
+            };
+            let words = by_contents(&self.own(words));
+            self.patch(kept, &Vec::from_iter(words.into_iter().filter_map(patch)))?;
+        }
+        Ok(())
+    }
+
     /// Gives a made-up number a letter first, unless the fault needs a number. It would show how its word began.
     pub(super) fn level_numbers(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         let words = self.reads(kept).flat_map(lines).filter(|it| is_text(it.1)).flat_map(words);
@@ -152,10 +179,11 @@ impl Search<'_> {
         let mut serials = HashMap::new();
         let rename = |(bytes, places): (&[u8], _)| {
             let serials = serials.entry(make_up(0, bytes)).or_insert(1..);
-            let mut made = serials.map_while(|serial| make_up(serial, bytes));
+            let mut made = serials.map_while(|serial| make_up(serial, bytes)).enumerate();
             let is_free = |it: &Vec<u8>| !taken.contains(&it[..]) && !self.stand_ins.contains(it);
-            // A piece that would have been its own stand-in gives away nothing.
-            let made = made.find(|it| it == bytes || is_free(it))?;
+            // A piece that would have been its own stand-in gives away nothing. If none is left, it shares one.
+            let made = made.find(|(skipped, it)| (*skipped == 0 && it == bytes) || is_free(it));
+            let made = made.map(|it| it.1).or_else(|| make_up(0, bytes))?;
             (made != bytes).then_some(Patch { places, bytes: made })
         };
         pieces.into_iter().filter_map(rename).collect()

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cordon_native::{Event, Transcript};
 
+use super::binary::is_made_up;
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
-use super::mask::{UNMASKED_READS_MAX, stand_ins};
+use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, stand_ins};
 use super::pieces::{is_filler, length_in};
-use super::rounds::{Group, Parts, Version, even_groups};
+use super::rounds::{Group, Parts, Version, each_alone, even_groups};
 use super::scout::{Expected, Stage};
 use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
@@ -63,10 +64,11 @@ fn gather_lines(draft: &Draft, kept: &[usize], goes_on: GoesOn) -> Vec<Kept> {
 
 impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
-        const STAGES: [Stage; 3] = [
+        const STAGES: [Stage; 4] = [
             |it, kept| it.drop_events(kept),
             |it, kept| it.drop_lines(kept),
             |it, kept| it.overwrite(kept),
+            |it, kept| it.drop_fragments(kept),
         ];
         self.lead(&mut kept, &STAGES)?;
         Ok(self.draft.transcript(&kept).0)
@@ -167,16 +169,25 @@ impl Search<'_> {
         if parts.iter().any(|it| it.iter().all(is_padding)) && self.may_keep_padding(kept) {
             parts.retain(|it| !it.iter().all(is_padding));
         }
-        let spare = |_: &Draft, version: &mut Version, groups: &[Group]| {
-            let events = groups.iter().flat_map(|it| parts[it.clone()].concat());
-            version.kept = without(&version.kept, &Vec::from_iter(events));
-        };
         // Most faults need only the last part.
         let first = match parts.len() {
             count @ ..=2 => even_groups(count),
-            count => vec![0..count - 1, count - 1..count],
+            count => vec![Vec::from_iter(0..count - 1), vec![count - 1]],
         };
-        self.rounds(first, kept, Parts::Events(&self.secrets(&parts)), &spare).map(drop)
+        self.drop_from(first, kept, &parts)
+    }
+
+    fn drop_from(
+        &mut self,
+        first: Vec<Group>,
+        kept: &mut Kept,
+        parts: &[Kept],
+    ) -> Result<(), GaveUp> {
+        let spare = |_: &Draft, version: &mut Version, some: &[usize]| {
+            let events = some.iter().flat_map(|nth| &parts[*nth]).copied();
+            version.kept = without(&version.kept, &Vec::from_iter(events));
+        };
+        self.rounds(first, kept, Parts::Events(&self.secrets(parts)), &spare).map(drop)
     }
 
     /// Padding gives away nothing, so it need go only if other hosts would find it too large or too slow.
@@ -226,12 +237,20 @@ impl Search<'_> {
                 || matches!(self.draft.events[*next], Event::Random { .. })
                 || (self.draft.runs_on(*at, *next) && !self.shown.answered.contains(at))
         };
-        self.single_events(kept).concat().chunk_by(goes_on).map(<[_]>::to_vec).collect()
+        self.droppable(kept).chunk_by(goes_on).map(<[_]>::to_vec).collect()
     }
 
+    fn droppable(&self, kept: &[usize]) -> Kept {
+        kept.iter()
+            .copied()
+            .filter(|at| !self.draft.opens(*at) && !self.draft.is_pause(*at))
+            .collect()
+    }
+
+    /// The pieces of a request that was read piecemeal are tried later, as lines or as fragments.
     fn single_events(&self, kept: &[usize]) -> Vec<Kept> {
-        let events = kept.iter().filter(|at| !self.draft.opens(**at) && !self.draft.is_pause(**at));
-        events.map(|at| vec![*at]).collect()
+        let pieces = Vec::from_iter(self.draft.piecemeal(kept).flatten().copied());
+        self.droppable(&without(kept, &pieces)).into_iter().map(|at| vec![at]).collect()
     }
 
     fn pairs(&self, kept: &[usize], skipped: usize) -> Vec<Kept> {
@@ -293,23 +312,11 @@ impl Search<'_> {
 
     /// One read may hold several requests, or a request with a password that the fault does not need.
     fn drop_lines(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
-        let Transcript { clock, events } = self.draft.transcript(kept).0;
-        let (mut pieces, mut sends) = (Vec::new(), Vec::new());
-        for (nth, event) in events.into_iter().enumerate() {
-            match event {
-                Event::Data { connection, bytes } => {
-                    let line = |it| Event::Data { connection, bytes: bytes.slice_ref(it) };
-                    let mut cuts = 0..OPTIONAL_REPLAYS_MAX * OPTIONAL_REPLAYS_MAX;
-                    let ends_line = |byte: &u8| *byte == b'\n' && cuts.next().is_some();
-                    pieces.extend(bytes.split_inclusive(ends_line).map(line));
-                }
-                event => pieces.push(event),
-            }
-            sends.resize(pieces.len(), nth);
-        }
-        *kept = Vec::from_iter(0..pieces.len());
-        self.draft = self.draft.with_events(pieces);
-        (self.draft.clock, self.draft.sends) = (clock, sends);
+        self.draft.recut(kept, |read, seams| {
+            let mut cuts = 0..if seams.is_empty() { OPTIONAL_REPLAYS_MAX.pow(2) } else { 0 };
+            let ends_line = |byte: &u8| *byte == b'\n' && cuts.next().is_some();
+            read.split_inclusive(ends_line).map(|it| read.slice_ref(it)).collect()
+        });
         self.masked.clear();
         let divide =
             |goes_on| move |it: &Self, kept: &[usize]| gather_lines(&it.draft, kept, goes_on);
@@ -322,5 +329,38 @@ impl Search<'_> {
             Ok(())
         });
         Ok(())
+    }
+
+    /// Tries without the reads of binary data that came piecemeal, alone and in pairs, as a header and a body. Most hold
+    /// only stand-ins by now, or equal another, and so need no trial.
+    fn drop_fragments(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        while !self.draft.seams.is_empty() {
+            self.draft.recut(kept, |read, seams| {
+                let mut rest = read.clone();
+                let fragments = Vec::from_iter(seams.iter().map(|length| rest.split_to(*length)));
+                if seams.is_empty() { vec![rest] } else { fragments }
+            });
+            let before = self.changes;
+            while self.drop_some_fragments(kept)? {}
+            if self.changes != before {
+                self.overwrite(kept)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn drop_some_fragments(&mut self, kept: &mut Kept) -> Result<bool, GaveUp> {
+        let (draft, mut seen) = (&self.draft, HashSet::new());
+        let requests = kept.chunk_by(|one, next| draft.sends[*one] == draft.sends[*next]);
+        let parts =
+            requests.filter(|it| it.len() > 1).flat_map(|it| it.windows(1).chain(it.windows(2)));
+        let may_tell = |part: &&[usize]| {
+            let bytes = Vec::from_iter(part.iter().flat_map(|at| draft.contents(*at)));
+            bytes.len() >= SECRET_BYTES_MIN && !is_made_up(&bytes) && seen.insert(bytes)
+        };
+        let parts = Vec::from_iter(parts.filter(may_tell).map(<[_]>::to_vec));
+        let before = self.changes;
+        self.drop_from(each_alone(parts.len()), kept, &parts)?;
+        Ok(self.changes != before)
     }
 }

@@ -20,11 +20,14 @@ fn picky(shape: &str) -> Running {
 
 /// All the bytes of the evidence for one read.
 fn evidence(server: &Running, read: impl Into<Bytes>) -> Vec<u8> {
-    let attack = Transcript::of_connection(read.into());
-    let verdict = server.sandbox.replay(&attack, Duration::from_secs(60));
+    evidence_of(server, &Transcript::of_connection(read.into()))
+}
+
+fn evidence_of(server: &Running, attack: &Transcript) -> Vec<u8> {
+    let verdict = server.sandbox.replay(attack, Duration::from_secs(60));
     let Verdict::Faulted(faults) = verdict else { panic!("{verdict:?}") };
     let deadline = Instant::now() + Duration::from_secs(3600);
-    let found = minimise(&server.sandbox, &attack, faults[0].name, Clients::Any, deadline).unwrap();
+    let found = minimise(&server.sandbox, attack, faults[0].name, Clients::Any, deadline).unwrap();
     assert!(server.plays(&found.events));
     let read = |it: Event| if let Event::Data { bytes, .. } = it { bytes } else { Bytes::new() };
     found.events.into_iter().flat_map(read).collect()
@@ -51,6 +54,39 @@ fn a_password_goes_once_its_users_name_has() {
         let found = evidence(&server, attack);
         assert!(!has(&found, "hunter2") && !has(&found, "ada"), "{}", found.escape_ascii());
     }
+}
+
+#[test]
+fn a_password_goes_though_the_server_is_then_too_slow_for_a_witness() {
+    assert!(!has(&evidence(&picky("slow"), "hunter2 boom"), "hunter2"));
+}
+
+#[test]
+fn a_row_of_short_words_goes() {
+    let server = picky("login");
+    assert_eq!(evidence(&server, "boom 4 1 7 1 x9"), evidence(&server, "boom 9 8 2 3 55"));
+}
+
+#[test]
+fn a_value_goes_though_each_of_its_bytes_could_be_a_stand_in() {
+    let flags = Vec::from_iter(random_bytes(1, 32).into_iter().map(|it| it & 1));
+    let found = evidence(&picky("token"), [b"\x81", &flags[..], b"\x82"].concat());
+    assert_eq!(found, [b"\x81", &[0; 32][..], b"\x82"].concat());
+}
+
+/// The other record can be dropped, but not overwritten.
+#[test]
+fn another_record_goes_from_among_an_attacks_fragments() {
+    let server = picky("records");
+    let record = |seed| {
+        [b"\x81\x82\x83\x08".to_vec(), random_bytes(seed, 8).iter().map(|it| it | 0xc0).collect()]
+    };
+    let mut records = Vec::from_iter((0..20).map(record));
+    records.insert(9, [b"Sky\x03".to_vec(), b"\x91\xa2\xb3".to_vec()]);
+    let reads =
+        records.concat().into_iter().map(|it| Event::Data { connection: 1, bytes: it.into() });
+    let attack = transcript(&Vec::from_iter([open(1)].into_iter().chain(reads)));
+    assert_eq!(evidence_of(&server, &attack), b"\x81\x82\x83\x08\0\0\0\0\0\0\0\0".repeat(20));
 }
 
 #[test]

@@ -52,6 +52,22 @@ static bool has_each_option(const char *text) {
 /* A user who is known must give the right password. Any other is a guest. */
 static bool logs_in(const char *text) { return !strstr(text, "ada-lovelace") || strstr(text, "hunter2"); }
 
+/* Any other password takes a few tenths of a second, and then lets the client in as a guest. */
+static bool logs_in_slowly(const char *text) {
+    for (const uint64_t began = __builtin_ia32_rdtsc(); !strstr(text, "hunter2") && __builtin_ia32_rdtsc() - began < 800000000;) {}
+    return strstr(text, "boom");
+}
+
+/* Each record is a header of four bytes, which ends with the length of its body. One of the kind `S` is ignored. */
+static bool takes_twenty_records(int client) {
+    uint8_t head[4], body[256];
+    for (int count = 0; read(client, head, 4) == 4 && read(client, body, head[3]) == head[3];) {
+        if (head[0] == 'S' ? memcmp(body, "\x91\xa2\xb3", 3) : memcmp(head, "\x81\x82\x83", 3)) break;
+        if (head[0] != 'S' && ++count == 20) return true;
+    }
+    return false;
+}
+
 /* Each request is a length, so many bytes and their checksum. One of the kind `S` is not checked. */
 static bool takes_two_checked_requests(int client) {
     static uint8_t body[READ_BYTES_MAX];
@@ -89,6 +105,7 @@ static bool takes_last_request(int client) {
 
 static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "order")) return takes_last_request(client);
+    if (!strcmp(shape, "records")) return takes_twenty_records(client);
     static char text[READ_BYTES_MAX];
     if (!strcmp(shape, "checksums")) return takes_two_checked_requests(client);
     if (read(client, text, sizeof text - 1) <= 0) return false;
@@ -96,6 +113,7 @@ static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "memory")) return finds_fresh_memory() && has_each_option(text);
     if (!strcmp(shape, "scar")) return finds_no_scar() && has_each_option(text);
     if (!strcmp(shape, "login")) return logs_in(text) && strstr(text, "boom");
+    if (!strcmp(shape, "slow")) return logs_in_slowly(text);
     if (!strcmp(shape, "token")) return text[0] == '\x81' && text[33] == '\x82';
     return !strcmp(shape, "string") && text[0] == '\x81' && strlen(text) == 33;
 }
