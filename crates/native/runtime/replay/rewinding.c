@@ -20,9 +20,6 @@ enum { PAGES_MAX = 1 << 18, SAVED_PAGES_MAX = 1 << 14, WRITTEN_PAGES_MAX = 1 << 
 /* A mapping that is not writable is watched for writes only up to this size. */
 enum { CONSTANT_BYTES_MAX = 4 << 20, PAGE_WORDS = PAGE_BYTES / sizeof(uint64_t) };
 
-/* To empty a run of pages costs about as much as to look at this many. Every so many trials, all are looked at. */
-enum { VOID_PAGES_MIN = 48, TRIALS_PER_SURVEY = 16, SPANS_MAX = 2 * MAPPINGS_MAX + PAGES_MAX / VOID_PAGES_MIN * 2 };
-
 /* Bits of an entry of `/proc/self/pagemap`. */
 #define PRESENT (UINT64_C(1) << 63)
 #define SWAPPED (UINT64_C(1) << 62)
@@ -37,13 +34,6 @@ struct mapping {
     size_t first_page; /* Where its pages begin in `copies`, if it is writable. */
 };
 
-/* A part of a writable mapping. A *void* held nothing at first or at the last survey, as most of a stack does. */
-struct span {
-    const struct mapping *mapping;
-    uint32_t first, end;
-    bool is_void;
-};
-
 /* This has a mapping of its own, which is never put back. The parts that every trial uses come first. */
 static struct rewinder {
     char stack[STACK_BYTES], trial_stack[STACK_BYTES];
@@ -51,12 +41,11 @@ static struct rewinder {
     int maps, smaps, pagemap, received[3];
     long heap_end;
     uintptr_t world;
-    size_t mapping_count, span_count, saved_count, written_count, trial_count;
+    size_t mapping_count, saved_count, written_count;
     /* How many of the saved pages are the snapshot's, and the first of those that a rewinder has yet to come to. */
     size_t shared_count, next_shared;
     uint64_t entries[ENTRIES_AT_ONCE];
     struct mapping mappings[MAPPINGS_MAX];
-    struct span spans[SPANS_MAX];
     /* For each writable page, its number in `saved` from 1, or 0 if it held only zeroes. */
     uint16_t copies[PAGES_MAX];
     /* A word of each saved page that is not zero. */
@@ -112,15 +101,14 @@ static bool is_restored(const struct rewinder *it, const struct mapping *mapping
 
 typedef void visitor(struct rewinder *it, const struct mapping *mapping, size_t nth, uint64_t entry);
 
-static struct span whole(const struct mapping *mapping) { return (struct span){mapping, .end = (mapping->end - mapping->start) / PAGE_BYTES}; }
-
-static inline __attribute__((always_inline)) void visit_pages(struct rewinder *it, struct span span, visitor *visit) {
-    for (size_t first = span.first; first < span.end; first += ENTRIES_AT_ONCE) {
-        const size_t some = span.end - first < ENTRIES_AT_ONCE ? span.end - first : ENTRIES_AT_ONCE;
+static inline __attribute__((always_inline)) void visit_pages(struct rewinder *it, const struct mapping *mapping, visitor *visit) {
+    const size_t count = (mapping->end - mapping->start) / PAGE_BYTES;
+    for (size_t first = 0; first < count; first += ENTRIES_AT_ONCE) {
+        const size_t some = count - first < ENTRIES_AT_ONCE ? count - first : ENTRIES_AT_ONCE;
         const long size = (long)(some * sizeof *it->entries);
-        const size_t offset = (span.mapping->start / PAGE_BYTES + first) * sizeof *it->entries;
+        const size_t offset = (mapping->start / PAGE_BYTES + first) * sizeof *it->entries;
         require(RAW(pread64, it->pagemap, it->entries, size, offset) - size);
-        for (size_t at = 0; at < some; at++) visit(it, span.mapping, first + at, it->entries[at]);
+        for (size_t at = 0; at < some; at++) visit(it, mapping, first + at, it->entries[at]);
     }
 }
 
@@ -193,7 +181,7 @@ static void save(struct rewinder *it) {
         require(page_count > PAGES_MAX ? -E2BIG : 0);
     }
     for (const struct mapping *mapping = it->mappings; mapping < it->mappings + it->mapping_count; mapping++)
-        if (is_restored(it, mapping)) visit_pages(it, whole(mapping), save_page);
+        if (is_restored(it, mapping)) visit_pages(it, mapping, save_page);
 }
 
 /* Only memory that was empty, or whose pages are about to be restored, can be mapped afresh. Each trial maps its own world. */
@@ -228,48 +216,14 @@ static void restore_mappings(struct rewinder *it) {
     }
 }
 
-/* Ends the mapping's last span at `end`. The pages that it lacks up to there are empty. */
-static void extend_spans(struct rewinder *it, const struct mapping *mapping, size_t end) {
-    struct span *last = &it->spans[it->span_count - 1];
-    if (end - last->end >= VOID_PAGES_MIN) {
-        it->spans[it->span_count++] = (struct span){mapping, last->end, end, true};
-        last = &it->spans[it->span_count++];
-        *last = (struct span){mapping, .first = end};
-    }
-    last->end = end;
-}
-
-static void survey_page(struct rewinder *it, const struct mapping *mapping, size_t nth, uint64_t entry) {
-    if (!it->copies[mapping->first_page + nth] && !(entry & (PRESENT | SWAPPED))) return;
-    restore_page(it, mapping, nth, entry);
-    extend_spans(it, mapping, nth);
-    it->spans[it->span_count - 1].end++;
-}
-
-static void survey(struct rewinder *it) {
-    it->span_count = 0;
-    for (const struct mapping *mapping = it->mappings; mapping < it->mappings + it->mapping_count; mapping++) {
-        if (!is_restored(it, mapping)) continue;
-        it->spans[it->span_count++] = (struct span){.mapping = mapping};
-        visit_pages(it, whole(mapping), survey_page);
-        extend_spans(it, mapping, whole(mapping).end);
-    }
-}
-
-static void restore_span(struct rewinder *it, struct span span) {
-    const uintptr_t start = span.mapping->start + (uintptr_t)span.first * PAGE_BYTES;
-    if (span.is_void) require(RAW(madvise, start, (size_t)(span.end - span.first) * PAGE_BYTES, MADV_DONTNEED));
-    else visit_pages(it, span, restore_page);
-}
-
 static void restore(struct rewinder *it) {
     restore_mappings(it);
     it->written_count = 0;
-    if (it->trial_count++ % TRIALS_PER_SURVEY == 0) survey(it);
-    else for (size_t at = 0; at < it->span_count; at++) restore_span(it, it->spans[at]);
-    for (const struct mapping *mapping = it->mappings; mapping < it->mappings + it->mapping_count; mapping++)
-        if (mapping->has_own_pages && !(mapping->protection & PROT_WRITE) && mapping->end - mapping->start <= CONSTANT_BYTES_MAX)
-            visit_pages(it, whole(mapping), check_constant_page);
+    for (const struct mapping *mapping = it->mappings; mapping < it->mappings + it->mapping_count; mapping++) {
+        if (is_restored(it, mapping)) visit_pages(it, mapping, restore_page);
+        else if (mapping->has_own_pages && !(mapping->protection & PROT_WRITE) && mapping->end - mapping->start <= CONSTANT_BYTES_MAX)
+            visit_pages(it, mapping, check_constant_page);
+    }
 }
 
 static __attribute__((force_align_arg_pointer)) _Noreturn void begin_trial(void) { __builtin_longjmp(self->resume, 1); }
@@ -301,7 +255,7 @@ static void share_pages(struct rewinder *it) {
     for (const char *text = maps < 0 || it->pagemap < 0 ? "" : read_whole(it, maps); *text;) {
         const struct mapping mapping = take_mapping(&text);
         if (is_restored(it, &mapping) && (page_count += (mapping.end - mapping.start) / PAGE_BYTES) <= PAGES_MAX)
-            visit_pages(it, whole(&mapping), share_page);
+            visit_pages(it, &mapping, share_page);
     }
     it->shared_count = it->saved_count;
     RAW(close, maps);
