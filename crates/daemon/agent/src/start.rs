@@ -57,6 +57,7 @@ use crate::workers::{self, Workers};
 
 /// Runs an agent on the calling thread until it receives SIGTERM or SIGINT.
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
+    cordon_replay::reserve_descriptors();
     start_logging();
     crate::allocator::keep_freed_memory();
     // A write beyond `ulimit -f`, even to a file in memory, then fails and does not kill the agent.

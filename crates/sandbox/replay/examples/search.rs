@@ -39,6 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     else {
         return Err("usage: search SERVICE_DIR FILE...".into());
     };
+    cordon_replay::reserve_descriptors();
     if env::var_os("TIMELINE").is_some() {
         let level = tracing::Level::TRACE;
         tracing_subscriber::fmt().with_max_level(level).with_timer(uptime()).init();

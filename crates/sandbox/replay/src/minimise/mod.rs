@@ -120,7 +120,7 @@ fn minimise_in_program(
     let attempt = |deadline| {
         Replays::run(sandbox, is_wanted, |replays, start_players| {
             let (search, kept) = find(replays, recording, clients, deadline)?;
-            start_players();
+            start_players(&search.shown);
             let evidence = search.thin(kept).ok()?;
             Some(replays.confirms(&evidence).ok()?.then_some(evidence))
         })

@@ -54,6 +54,7 @@ pub(super) struct Shown {
     pub answered: BTreeSet<usize>,
     /// How far outside its object the fault reached.
     pub overrun_bytes: u64,
+    pub has_forked: bool,
 }
 
 pub(super) enum Outcome {
@@ -94,11 +95,12 @@ pub(super) struct Replays<'a> {
 }
 
 impl<'a> Replays<'a> {
-    /// Gives `search` its replays, and returns once their threads have ended.
+    /// Gives `search` its replays, and a function that starts their players once some replay has had the fault. It
+    /// returns when those have ended.
     pub fn run<T>(
         sandbox: &'a Sandbox,
         is_wanted: IsWanted<'a>,
-        search: impl FnOnce(&Self, &dyn Fn()) -> T,
+        search: impl FnOnce(&Self, &dyn Fn(&Shown)) -> T,
     ) -> T {
         let ((took, players, rewinders, recent, sample, lottery), began) =
             (Default::default(), Instant::now());
@@ -107,15 +109,16 @@ impl<'a> Replays<'a> {
         std::thread::scope(|scope| {
             // It is dropped in here, even in a panic, since the players end only then.
             let replays = replays;
-            search(&replays, &|| replays.start_players(scope))
+            search(&replays, &|first| replays.start_players(scope, first))
         })
     }
 
-    fn start_players<'scope>(&self, scope: &'scope Scope<'scope, '_>)
+    fn start_players<'scope>(&self, scope: &'scope Scope<'scope, '_>, first: &Shown)
     where
         'a: 'scope,
     {
-        let rewinders = self.sandbox.rewinders().filter(|_| self.trusts_rewinding()).map(Arc::new);
+        let may_rewind = self.trusts_rewinding() && !first.has_forked;
+        let rewinders = self.sandbox.rewinders().filter(|_| may_rewind).map(Arc::new);
         self.players.replace(Players::start(scope, self.sandbox, rewinders.as_ref()));
         self.rewinders.replace(rewinders);
     }
@@ -395,7 +398,7 @@ impl<'a> Replays<'a> {
     }
 
     fn judge(&self, played: Played, Trial { positions, .. }: &Trial) -> Result<Outcome, GaveUp> {
-        let Played { verdict, progress: Progress { played, answered, .. }, .. } = played;
+        let Played { verdict, progress: Progress { played, answered, has_forked }, .. } = played;
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
@@ -405,6 +408,7 @@ impl<'a> Replays<'a> {
                     last: last.unwrap_or(usize::MAX),
                     answered: answered.into_iter().map(|nth| positions[nth]).collect(),
                     overrun_bytes: extents.max().unwrap_or(0),
+                    has_forked,
                 })
             }
             Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),

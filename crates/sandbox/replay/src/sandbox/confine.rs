@@ -22,6 +22,8 @@ use super::jail::{DEVICES, Namespaces};
 use crate::Error;
 use crate::bundle::{LIBRARIES, LOADER, Manifest, REPLAY_LIBRARY};
 
+/// A table of this many descriptors takes 8 KB.
+const RESERVED_DESCRIPTORS: u64 = 1024;
 /// Start-up may raise its own limit on the stack this far.
 pub const STACK_BYTES_MAX: u64 = 1 << 30;
 pub const STACK_BYTES: u64 = 8 << 20;
@@ -79,6 +81,16 @@ pub fn set_real_time(is_on: bool) -> io::Result<()> {
     let outcome =
         unsafe { libc::syscall(libc::SYS_sched_setscheduler, 0, policy, &i32::from(is_on)) };
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Enlarges the process's table of descriptors to what a search needs. Call it before there is a second thread.
+///
+/// Each time that a shared table doubles, no thread can open anything until every core has passed through the scheduler.
+/// That takes tens of milliseconds, and a first search would do it three times.
+pub fn reserve_descriptors() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let last = limit.unwrap_or(u64::MAX).clamp(1, RESERVED_DESCRIPTORS) - 1;
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32);
 }
 
 fn check_platform() -> Result<(), Error> {

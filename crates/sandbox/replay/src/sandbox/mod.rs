@@ -45,7 +45,7 @@ use cordon_native::{Abstention, BugName, Fault, Tolerated, Transcript, Verdict};
 
 use crate::{Bundle, Error};
 pub use calls::Called;
-pub use confine::{check_machine, set_real_time};
+pub use confine::{check_machine, reserve_descriptors, set_real_time};
 use imagining::Inquiry;
 pub(crate) use jail::Jail;
 pub(crate) use judge::is_known;

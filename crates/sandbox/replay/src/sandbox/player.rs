@@ -53,6 +53,8 @@ pub struct Progress {
     pub played: usize,
     /// The position of each event that drew a reply, or left a thread asleep in the middle of its work.
     pub answered: Vec<usize>,
+    /// Whether the server made a process, which it cannot do in a rewinder.
+    pub has_forked: bool,
 }
 
 /// What follows a transcript's last event.

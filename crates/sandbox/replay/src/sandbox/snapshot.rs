@@ -416,6 +416,7 @@ impl Snapshot {
             }
             stop => stop,
         };
+        outcome.progress.has_forked = watch.world.get(Word::ForksAndChildren)? as u32 > 0;
         Ok(Outcome {
             stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),
             called_for_help: watch.has_called_for_help(),

@@ -157,7 +157,7 @@ fn a_server_that_forks_for_each_client_has_ordinary_forks() {
     let server = Running::shaped("forks");
     let lines = String::from_iter((0..30).map(|nth| format!("piece 1 secret{nth}\n")));
     assert!(!has(&evidence(&server, format!("arm\n{lines}heard 30")), "secret"));
-    assert!(server.sandbox.forks_and_rewound()[1] <= 16);
+    assert_eq!(server.sandbox.forks_and_rewound()[1], 0);
 }
 
 #[test]
