@@ -57,11 +57,12 @@ fn replace_numbers(
             for (mask, tries) in STAND_INS.into_iter().filter(|it| it.0.count_ones() <= spare_bits)
             {
                 for attempt in 0..tries {
-                    put(
-                        &mut evidence.events[at],
-                        from_end,
-                        made_up(at, nth, attempt) & !mask | number & mask,
-                    );
+                    // If the top bits leave the fault a range of the others, that has one of their ends.
+                    let others = match attempt {
+                        0 | 1 if mask & 1 == 0 && mask != 0 => 0u64.wrapping_sub(attempt.into()),
+                        _ => made_up(at, nth, attempt),
+                    };
+                    put(&mut evidence.events[at], from_end, others & !mask | number & mask);
                     if has_fault(&evidence)? {
                         spare_bits -= mask.count_ones();
                         continue 'numbers;
