@@ -83,7 +83,7 @@ pub(super) struct Replays<'a> {
     sandbox: &'a Sandbox,
     is_wanted: IsWanted<'a>,
     began: Instant,
-    /// How long the latest replay with the fault took.
+    /// The processor time of the latest replay with the fault. A crowded host changes that far less than real time.
     took: Cell<Duration>,
     /// Without these, the search's own thread plays each trial, in an ordinary fork.
     players: RefCell<Option<Players>>,
@@ -263,9 +263,9 @@ impl<'a> Replays<'a> {
 
     fn note_time(&self, Done { played, took, purpose, .. }: &Done) {
         let has_fault = self.has_fault(played);
-        tracing::trace!(has_fault, ?took, ?purpose, played.may_be_rewound, "trial");
+        tracing::trace!(has_fault, ?took, ?played.progress.processor, ?purpose, played.may_be_rewound, "trial");
         if has_fault {
-            self.took.set(*took);
+            self.took.set(played.progress.processor);
         }
     }
 
@@ -398,7 +398,8 @@ impl<'a> Replays<'a> {
     }
 
     fn judge(&self, played: Played, Trial { positions, .. }: &Trial) -> Result<Outcome, GaveUp> {
-        let Played { verdict, progress: Progress { played, answered, has_forked }, .. } = played;
+        let Played { verdict, progress: Progress { played, answered, has_forked, .. }, .. } =
+            played;
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {

@@ -55,6 +55,8 @@ pub struct Progress {
     pub answered: Vec<usize>,
     /// Whether the server made a process, which it cannot do in a rewinder.
     pub has_forked: bool,
+    /// The processor time that the input took, in the server and in its supervisor.
+    pub processor: Duration,
 }
 
 /// What follows a transcript's last event.

@@ -21,7 +21,7 @@ use super::requests::{Mode, Request, Reuse};
 use super::rewinding::Rewinder;
 use super::start_up::{self, LeftOut};
 use super::supplies::Supplies;
-use super::tasks::{Tasks, set_group_niceness, signal};
+use super::tasks::{Tasks, own_time, set_group_niceness, signal};
 use super::tls::Manner;
 use super::watch::{Budget, Heard, Passes, Stop, Watch};
 use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
@@ -400,6 +400,7 @@ impl Snapshot {
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
         watch.allow(processor);
+        let before = watch.tasks.known_time() + own_time();
         let mut outcome = Outcome {
             has_listener: watch.peers.has_listener(),
             refused_in_start_up: self.refused.or(watch.heard.refused.take()),
@@ -416,6 +417,7 @@ impl Snapshot {
             }
             stop => stop,
         };
+        outcome.progress.processor = (watch.tasks.known_time() + own_time()).saturating_sub(before);
         outcome.progress.has_forked = watch.world.get(Word::ForksAndChildren)? as u32 > 0;
         Ok(Outcome {
             stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),

@@ -211,6 +211,11 @@ impl Tasks {
 
     pub fn processor_time(&mut self) -> Duration {
         self.list();
+        self.known_time()
+    }
+
+    /// The same without a new listing.
+    pub fn known_time(&mut self) -> Duration {
         for threads in self.threads.chunk_by(|one, other| one.process == other.process) {
             let time = self.times.entry(threads[0].process).or_default();
             *time = processor_time_of(threads[0].process).max(*time);
