@@ -240,7 +240,7 @@ impl<'a> Replays<'a> {
         match done {
             // The search goes on alone, so that no replay is short of what another holds.
             Some(done) if !done.had_room => {
-                self.players.take().map(Players::dismiss);
+                self.players.take().into_iter().for_each(Players::dismiss);
                 self.sandbox.keep_forks_ready(1);
             }
             Some(Done { purpose: Purpose::Guess, played, .. }) if played.is_exhausted() => {}

@@ -314,8 +314,7 @@ impl Sandbox {
         let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let (ending, passes) = (Ending::Usual, Some(Arc::new(|_: &Fault| true) as _));
-            Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinder: None }
-                .outcome()
+            Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinder: None }.outcome()
         };
         sandbox.0.with_snapshot(replay).ok()
     }
