@@ -1119,3 +1119,10 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | The audit's wait for saved tables compares the hosts' files without their last 40 bytes, which are each host's own serial number and the checksum | Awaiting a second reader |
+
+## Changes for the scout
+
+| Change | Verdict |
+|---|---|
+| `a_server_that_forks_for_each_client_has_ordinary_forks` expects no rewound trial, where it allowed 16 | Stricter. Awaiting a second reader |
+| `trials_short_of_threads.py` is new. It gives CI back a search whose trials are refused threads | New. Awaiting a second reader |
