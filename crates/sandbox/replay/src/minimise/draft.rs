@@ -17,7 +17,7 @@ pub const CALLERS_MAX: usize = 8;
 const TICKS: usize = 64;
 const TICKING_PAUSES_MAX: usize = 8;
 
-/// A request is read piecemeal if it has so many reads of a byte or two, or so many of binary data in so few bytes.
+/// A request is read piecemeal if it has so many reads of a byte or two, or so many of any size, in so few bytes.
 const TINY_READS_MIN: usize = 4;
 const FRAGMENTS_MIN: usize = 16;
 const FRAGMENTED_BYTES_MAX: usize = 32 << 10;
@@ -188,24 +188,24 @@ impl Draft {
         }
     }
 
-    /// Also joins each read of binary data or of a byte or two to the next of those `kept`, unless it was `answered`.
+    /// Also joins each read of binary data to the next of those `kept`, unless it was `answered`.
     pub fn join_unanswered(&mut self, kept: &[usize], answered: &BTreeSet<usize>) {
         let goes_on = |at: &usize, next: &usize| self.runs_on(*at, *next) && !answered.contains(at);
         let is_binary = |at: &usize| self.input(*at).is_some_and(|it| !is_text(it));
-        let requests =
-            kept.chunk_by(goes_on).filter(|it| it.iter().any(is_binary) || self.is_piecemeal(it));
+        let requests = kept.chunk_by(goes_on).filter(|it| it.iter().any(is_binary));
         for request in Vec::from_iter(requests) {
             request.iter().for_each(|at| self.sends[*at] = self.sends[request[0]]);
         }
     }
 
-    /// Whether these reads are so many or so small that the server must have chosen where they end.
+    /// Whether these reads have binary data, and are so many or so small that the server must have chosen where they end.
     fn is_piecemeal(&self, reads: &[usize]) -> bool {
         let reads = Vec::from_iter(reads.iter().filter_map(|at| self.input(*at)));
         let bytes: usize = reads.iter().map(|it| it.len()).sum();
-        let is_binary = reads.iter().any(|it| !is_text(it));
-        (reads.len() >= TINY_READS_MIN && bytes < SECRET_BYTES_MIN * reads.len())
-            || (is_binary && reads.len() >= FRAGMENTS_MIN && bytes <= FRAGMENTED_BYTES_MAX)
+        let are_tiny = reads.len() >= TINY_READS_MIN && bytes < SECRET_BYTES_MIN * reads.len();
+        (are_tiny || reads.len() >= FRAGMENTS_MIN)
+            && bytes <= FRAGMENTED_BYTES_MAX
+            && reads.iter().any(|it| !is_text(it))
     }
 
     /// The runs of such reads that are played as one. Hardly any of them can go by itself.
@@ -217,9 +217,8 @@ impl Draft {
     /// Makes the draft hold only what is `kept`, with each event as it is played, and then cut into what `cut` returns.
     /// That is given the bytes of each read, and its seams. The pieces are still played as one.
     pub fn recut(&mut self, kept: &mut Kept, cut: impl Fn(&Bytes, &[usize]) -> Vec<Bytes>) {
-        let is_binary = |reads: &&[usize]| reads.iter().any(|at| !is_text(&self.contents(*at)));
         let lengths = |reads: &[usize]| reads.iter().map(|at| self.contents(*at).len()).collect();
-        let joined = self.piecemeal(kept).filter(is_binary);
+        let joined = self.piecemeal(kept);
         let mut seams = self.seams.clone();
         seams.extend(joined.map(|reads| (reads[reads.len() - 1], lengths(reads))));
         let (Transcript { clock, events }, positions) = self.transcript(kept);

@@ -62,11 +62,9 @@ fn by_contents<'a>(pieces: &[Piece<'a>]) -> Vec<(&'a [u8], Vec<Place>)> {
     places
 }
 
-/// The long words of a read's lines of text, each without its first letter. That may be a tag which the fault needs.
-fn untagged_words(read: Piece) -> impl Iterator<Item = Piece> {
-    let words = lines(read).filter(|line| is_text(line.1)).flat_map(words);
-    let long = words.filter(|word| word.1.len() > LONG_WORD_BYTES_MIN);
-    long.map(|((at, offset), word)| ((at, offset + 1), &word[1..]))
+/// A long word without its first letter, which may be a tag that the fault needs.
+fn untagged(((at, offset), word): Piece) -> Option<Piece> {
+    (word.len() > LONG_WORD_BYTES_MIN).then(|| ((at, offset + 1), &word[1..]))
 }
 
 /// The short words of a line that are in rows, as the digits of a spaced number are.
@@ -110,7 +108,9 @@ impl Search<'_> {
         self.rename(kept, |read| phrases(read).collect())?;
         let is_compound = |phrase: &Piece| !phrase.1.iter().all(u8::is_ascii_alphanumeric);
         self.rename(kept, |read| phrases(read).filter(is_compound).flat_map(words).collect())?;
-        self.rename(kept, |read| untagged_words(read).filter(|_| !is_text(read.1)).collect())
+        let words = self.reads(kept).flat_map(lines).filter(|it| is_text(it.1)).flat_map(words);
+        let tails = self.own(self.own(words).into_iter().filter_map(untagged));
+        self.patch(kept, &self.renamings(kept, word_or_number, tails))
     }
 
     /// Overwrites every word of text that the fault does not need, however short.

@@ -247,7 +247,7 @@ impl Search<'_> {
             .collect()
     }
 
-    /// The pieces of a request that was read piecemeal are tried later, as lines or as fragments.
+    /// The pieces of a request that was read piecemeal are tried later, once most are stand-ins.
     fn single_events(&self, kept: &[usize]) -> Vec<Kept> {
         let pieces = Vec::from_iter(self.draft.piecemeal(kept).flatten().copied());
         self.droppable(&without(kept, &pieces)).into_iter().map(|at| vec![at]).collect()
@@ -356,7 +356,9 @@ impl Search<'_> {
             requests.filter(|it| it.len() > 1).flat_map(|it| it.windows(1).chain(it.windows(2)));
         let may_tell = |part: &&[usize]| {
             let bytes = Vec::from_iter(part.iter().flat_map(|at| draft.contents(*at)));
-            bytes.len() >= SECRET_BYTES_MIN && !is_made_up(&bytes) && seen.insert(bytes)
+            (part.len() == 1 || bytes.len() >= SECRET_BYTES_MIN)
+                && !is_made_up(&bytes)
+                && seen.insert(bytes)
         };
         let parts = Vec::from_iter(parts.filter(may_tell).map(<[_]>::to_vec));
         let before = self.changes;

@@ -62,6 +62,11 @@ fn a_password_goes_though_the_server_is_then_too_slow_for_a_witness() {
 }
 
 #[test]
+fn a_word_goes_though_the_fault_needs_its_first_letter() {
+    assert!(!has(&evidence(&picky("tag"), "P4111111111111111\n"), "4111"));
+}
+
+#[test]
 fn a_row_of_short_words_goes() {
     let server = picky("login");
     assert_eq!(evidence(&server, "boom 4 1 7 1 x9"), evidence(&server, "boom 9 8 2 3 55"));

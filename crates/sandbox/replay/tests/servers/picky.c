@@ -113,6 +113,7 @@ static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "memory")) return finds_fresh_memory() && has_each_option(text);
     if (!strcmp(shape, "scar")) return finds_no_scar() && has_each_option(text);
     if (!strcmp(shape, "login")) return logs_in(text) && strstr(text, "boom");
+    if (!strcmp(shape, "tag")) return *text == 'P';
     if (!strcmp(shape, "slow")) return logs_in_slowly(text);
     if (!strcmp(shape, "token")) return text[0] == '\x81' && text[33] == '\x82';
     return !strcmp(shape, "string") && text[0] == '\x81' && strlen(text) == 33;
