@@ -15,8 +15,7 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-ROOT = Path(__file__).resolve().parents[3]
-sys.path.extend(str(ROOT / it) for it in ["examples", "testing/trials", "testing"])
+sys.path.extend(str(Path(__file__).resolve().parents[3] / it) for it in ["examples", "testing/trials", "testing"])
 import clients
 from driver import within
 from protected import Protected

@@ -62,7 +62,7 @@ static bool logs_in_slowly(const char *text) {
 static bool takes_twenty_records(int client) {
     uint8_t head[4], body[256];
     for (int count = 0; read(client, head, 4) == 4 && read(client, body, head[3]) == head[3];) {
-        if (head[0] == 'S' ? memcmp(body, "\x91\xa2\xb3", 3) : memcmp(head, "\x81\x82\x83", 3)) break;
+        if (head[0] == 'S' ? memcmp(body, "\x91\xa2\xb3", 3) != 0 : memcmp(head, "\x81\x82\x83", 3) != 0) break;
         if (head[0] != 'S' && ++count == 20) return true;
     }
     return false;
