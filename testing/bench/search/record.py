@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/env -S python3 -B
 """Attacks an example's detector with variants of each bug, and saves its reports for the minimiser's benchmark.
 
     examples/run build SERVER WORK --sites 10
@@ -14,7 +14,6 @@ import sys
 import time
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 sys.path.extend(str(Path(__file__).resolve().parents[3] / it) for it in ["examples", "testing/trials", "testing"])
 import clients
 from driver import within
