@@ -119,6 +119,14 @@ static bool same_object(const struct descriptor *one, const struct descriptor *o
     return one->kind == other->kind && one->object == other->object;
 }
 
+/* Only a build shows what a replay prints. */
+static long open_output(void) {
+    int ends[2] = {-1, -1};
+    if (!settings.learning || serves_requests || RAW(pipe2, ends, 0) < 0) return RAW(openat, AT_FDCWD, "/dev/null", O_WRONLY);
+    tell(MESSAGE_OUTPUT, 0, 0, ends[0]), RAW(close, ends[0]);
+    return ends[1];
+}
+
 /* Makes the object that takes the place of `it`. Only pipes and pairs have a second end. */
 static long create(const struct descriptor *it, int ends[2]) {
     switch (it->kind) {
@@ -130,7 +138,7 @@ static long create(const struct descriptor *it, int ends[2]) {
     case EPOLL: return ends[0] = RAW(epoll_create1, 0);
     case MEMORY_FILE: return ends[0] = copy_file(it->number);
     case READ_ONLY_FILE: return ends[0] = reopen(it->number, it->flags);
-    case OUTPUT: return ends[0] = RAW(openat, AT_FDCWD, "/dev/null", O_WRONLY);
+    case OUTPUT: return ends[0] = open_output();
     }
     return -EINVAL;
 }

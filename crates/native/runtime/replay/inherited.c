@@ -13,7 +13,8 @@ enum kind { VARIABLE = 'e', BACK_END = 'b', LISTENER = 'l', CLIENT = 'c', DATAGR
 
 /* An address or a variable follows it, and is padded to the same alignment. */
 struct item {
-    uint16_t kind, descriptor;
+    uint8_t kind, is_nonblocking;
+    uint16_t descriptor;
     uint32_t bytes;
 };
 
@@ -56,17 +57,22 @@ static long one_end(const struct item *item) {
     return moved_away(ends[item->kind == PIPE_OUT]);
 }
 
+static void place(const struct item *item, long made) {
+    AS_SERVER(dup2, made, item->descriptor);
+    if (item->is_nonblocking) AS_SERVER(fcntl, made, F_SETFL, O_NONBLOCK);
+}
+
 static void give(struct item *item) {
     long made = -1;
     switch (item->kind) {
     case VARIABLE: putenv((char *)(item + 1)); return;
     case BACK_END: return;
     case CLIENT: client_listener = client_listener < 0 ? bound_socket(item, SOCK_STREAM) : client_listener; return;
-    case LISTENER: made = bound_socket(item, SOCK_STREAM | SOCK_NONBLOCK); break;
-    case DATAGRAMS: made = bound_socket(item, SOCK_DGRAM | SOCK_NONBLOCK); break;
+    case LISTENER: made = bound_socket(item, SOCK_STREAM); break;
+    case DATAGRAMS: made = bound_socket(item, SOCK_DGRAM); break;
     default: made = one_end(item);
     }
-    AS_SERVER(dup2, made, item->descriptor), AS_SERVER(close, made);
+    place(item, made), AS_SERVER(close, made);
     if ((item->kind == LISTENER || item->kind == DATAGRAMS) && listener_count < LISTENERS_MAX)
         listeners[listener_count++] = (struct pollfd){.fd = item->descriptor, .events = POLLIN};
 }
@@ -113,7 +119,7 @@ static main_function *own_main;
 /* The snapshot is taken in here, so each replay runs the whole of `main`. */
 static int main_with_client(int count, char **words, char **variables) {
     const long client = moved_away(AS_SERVER(accept, client_listener));
-    FOR_EACH_ITEM if (item->kind == CLIENT) AS_SERVER(dup2, client, item->descriptor);
+    FOR_EACH_ITEM if (item->kind == CLIENT) place(item, client);
     AS_SERVER(close, client);
     __attribute__((musttail)) return own_main(count, words, variables);
 }

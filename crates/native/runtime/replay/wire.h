@@ -48,6 +48,7 @@ enum message_kind {
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
     MESSAGE_REFUSED = 32,   /* The system call `number` has failed, where a real machine might have made it. */
     MESSAGE_NO_HANDSHAKE = 40, /* A renegotiation has been left out. */
+    MESSAGE_OUTPUT = 41,       /* Carries the pipe that takes what a replay prints, for a build's messages. */
 };
 
 /* The `id` of MESSAGE_REFUSED, if this host has no room just now. */

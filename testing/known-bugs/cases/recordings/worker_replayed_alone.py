@@ -11,12 +11,13 @@ import socket
 import threading
 
 from rig.fleet import LabFleet
-from rig.program import PATIENCE, WORK, cordon, spawn, wait_for
+from rig.program import PATIENCE, WORK, attempt, cordon, spawn, wait_for
 from rig.verdict import expect, fixed_bug
 
 REAL, THROWAWAY = b"swordfish-of-the-live-server", b"throwaway"
 MASTER = r"""
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/wait.h>
@@ -31,7 +32,7 @@ int main(int count, char **words) {
     getsockname(11, (void *)&address, &(socklen_t){sizeof address});
     dprintf(1, "listening on %d\n", ntohs(address.sin_port));
     int ends[2];
-    pipe(ends), dup2(ends[1], 12), close(ends[0]), close(ends[1]);
+    pipe2(ends, O_NONBLOCK), dup2(ends[1], 12), close(ends[0]), close(ends[1]);
     char *variables[] = {"MODE=strict", "PASSWORD=hunter2", NULL};
     for (;;) {
         if (*words[2] == 'c') close(0), accept(11, 0, 0);
@@ -59,13 +60,15 @@ static void serve(int client) {
 int main(int count, char **words) {
     struct stat status;
     if (!getenv("MODE") || fstat(12, &status) || !S_ISFIFO(status.st_mode)) return 1;
+    if (!(fcntl(12, F_GETFL) & O_NONBLOCK)) return 1;
     if (*words[1] == 'c') return serve(0), 0;
     if (*words[1] == 'b') {
         char answer[256] = "", password[64] = "";
         read(open("password", 0), password, 60);
         struct sockaddr_in address = {AF_INET, htons(atoi(words[1] + 1)), {htonl(INADDR_LOOPBACK)}};
         if (connect(back_end = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address)) return 1;
-        if (read(back_end, answer, 250) <= 0 || strncmp(answer, "ready ", 6) || strcmp(answer + 6, password)) return 1;
+        if (read(back_end, answer, 250) <= 0 || strncmp(answer, "ready ", 6) || strcmp(answer + 6, password))
+            return write(2, "wrong password", 14);
     }
     for (struct pollfd ports[] = {{10, POLLIN}, {11, POLLIN}}; poll(ports, 2, -1) > 0;)
         ports[0].revents ? close(accept(10, 0, 0)) : serve(accept(11, 0, 0));
@@ -114,6 +117,11 @@ def service(name, manner):
     (folder / "service.toml").write_text(f'name = "{name}"\n' + settings.replace(str(folder), "."))
     (folder / "password").write_bytes(THROWAWAY)
     cordon("service", "build", folder)
+    if manner.startswith("b"):
+        (folder / "password").write_bytes(b"another")
+        refusal = attempt("service", "build", folder)
+        expect(refusal.returncode and "wrong password" in refusal.stderr, "a start-up that fails is refused, and shown")
+        (folder / "password").write_bytes(THROWAWAY)
     return folder
 
 

@@ -18,6 +18,7 @@ use rustix::process::{
 };
 
 use super::rehearsing::Rehearsing;
+use super::worker::NONBLOCKING;
 
 const OPTIONS: i32 = libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
@@ -122,7 +123,9 @@ fn describe(process: Pid) -> io::Result<Option<(PathBuf, String)>> {
     let (handle, mut kinds) = (pidfd_open(process, PidfdFlags::empty())?, BTreeMap::new());
     for entry in fs::read_dir(folder.join("fd"))? {
         let Ok(number) = entry?.file_name().to_string_lossy().parse::<i32>() else { continue };
-        let kind = kind_of(&pidfd_getfd(&handle, number, PidfdGetfdFlags::empty())?)?;
+        let file = pidfd_getfd(&handle, number, PidfdGetfdFlags::empty())?;
+        let manner = if fcntl_getfl(&file)?.contains(OFlags::NONBLOCK) { NONBLOCKING } else { "" };
+        let kind = kind_of(&file)?.map(|it| it + manner);
         // The sandbox keeps what is printed, for the build's messages.
         let is_log = number <= 2 && kind.as_deref().is_some_and(|it| !takes_clients(it));
         kinds.extend(kind.filter(|_| !is_log).map(|it| (number, it)));
@@ -153,7 +156,7 @@ fn describe(process: Pid) -> io::Result<Option<(PathBuf, String)>> {
 }
 
 fn takes_clients(kind: &str) -> bool {
-    !kind.starts_with("pipe") && kind != "socket"
+    !kind.starts_with("pipe") && !kind.starts_with("socket")
 }
 
 fn kind_of(file: &OwnedFd) -> io::Result<Option<String>> {

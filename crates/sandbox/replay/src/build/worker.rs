@@ -12,8 +12,9 @@ const LIST_BYTES_MAX: usize = 32 << 10;
 const ITEM_ALIGNMENT: usize = 8;
 const DESCRIPTORS: u16 = 256;
 
+pub(super) const NONBLOCKING: &str = ", nonblocking";
 const KINDS: &str = "`listener ADDRESS`, `client ADDRESS`, `datagrams ADDRESS`, `socket`, `pipe in` or `pipe out`, \
-    where ADDRESS is like 0.0.0.0:25, or for a stream is `unix`";
+    where ADDRESS is like 0.0.0.0:25, or for a stream is `unix`. `, nonblocking` may follow";
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,31 +37,36 @@ impl Worker {
         for (name, kind) in &self.descriptors {
             let number = name.parse().ok().filter(|it| *it < DESCRIPTORS);
             let number = number.ok_or(format!("descriptor {name} must be under {DESCRIPTORS}"))?;
+            let (kind, is_nonblocking) =
+                kind.strip_suffix(NONBLOCKING).map_or((&**kind, false), |it| (it, true));
             let parsed = parse(kind).ok_or(format!("descriptor {name} must be {KINDS}"))?;
-            descriptors.insert(number, parsed);
+            descriptors.insert(number, (parsed.0, parsed.1, is_nonblocking));
         }
         let has = |kinds: &[u8]| descriptors.values().any(|it| kinds.contains(&it.0));
         if has(b"c") && has(b"ld") {
             return Err("a worker with a `client` needs no listener".into());
         }
-        let mut items = Vec::from_iter(descriptors.iter().map(|(at, it)| item(it.0, *at, &it.1)));
+        let mut items = Vec::from_iter(
+            descriptors.iter().map(|(at, it)| item([it.0, it.2.into()], *at, &it.1)),
+        );
         for (name, value) in &self.environment {
             if name.is_empty() || name.contains(['=', '\0']) || value.contains('\0') {
                 return Err(format!("{name:?} cannot be set in an environment"));
             }
-            items.push(item(b'e', 0, format!("{name}={value}\0").as_bytes()));
+            items.push(item([b'e', 0], 0, format!("{name}={value}\0").as_bytes()));
         }
         for (nth, back_end) in (0..).zip(back_ends) {
-            items.push(item(b'b', nth, format!("{}\0", back_end.address).as_bytes()));
+            items.push(item([b'b', 0], nth, format!("{}\0", back_end.address).as_bytes()));
         }
         let list = Some(items.concat()).filter(|it| it.len() <= LIST_BYTES_MAX);
         list.ok_or("the worker's `environment` is too large".into())
     }
 }
 
-fn item(kind: u8, descriptor: u16, payload: &[u8]) -> Vec<u8> {
+/// The second byte of `kind` says whether the descriptor is nonblocking.
+fn item(kind: [u8; 2], descriptor: u16, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_le_bytes();
-    let mut item = [&[kind, 0][..], &descriptor.to_le_bytes(), &length, payload].concat();
+    let mut item = [&kind[..], &descriptor.to_le_bytes(), &length, payload].concat();
     item.resize(item.len().next_multiple_of(ITEM_ALIGNMENT), 0);
     item
 }

@@ -60,6 +60,7 @@ pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
 pub(crate) use rewinding::{Rewinder, Rewinders};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
+pub(crate) use start_up::with_output;
 pub use tls::AnyServer;
 pub(crate) use trials::{Played, TrialKey, Trials};
 pub(crate) use watch::Stop;

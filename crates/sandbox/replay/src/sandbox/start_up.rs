@@ -108,16 +108,17 @@ fn explain(watch: &Watch, stop: Stop) -> Error {
     failure(watch, why)
 }
 
-fn failure(watch: &Watch, mut why: String) -> Error {
-    let output = String::from_utf8_lossy(&watch.heard.output);
+fn failure(watch: &Watch, why: String) -> Error {
+    Error::NeverListens(with_output(why, &watch.heard.output))
+}
+
+/// Adds what a program has printed to a sentence about it.
+pub fn with_output(mut why: String, output: &[u8]) -> String {
+    let output = String::from_utf8_lossy(output);
     if !output.trim().is_empty() {
         why += ". It printed:";
-        why.extend(
-            output
-                .trim()
-                .lines()
-                .map(|line| format!("\n  {}", line.replace(char::is_control, " "))),
-        );
+        let lines = output.trim().lines();
+        why.extend(lines.map(|line| format!("\n  {}", line.replace(char::is_control, " "))));
     }
-    Error::NeverListens(why)
+    why
 }

@@ -457,6 +457,7 @@ impl Watch {
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id, number)?,
+            (Kind::Output, Some(pipe)) if trusted => self.output = Some(pipe.into()),
             (Kind::NoHandshake, _) => self.peers.handshakes.has_stood_in = true,
             (Kind::Refused, _) if id == REFUSED_BY_HOST => {
                 return Err(

@@ -55,6 +55,7 @@ pub enum Kind {
     Recovered,
     Refused,
     NoHandshake = 40,
+    Output,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

@@ -14,7 +14,7 @@ use super::config::Config;
 use crate::bundle::{AS_ROOT, EarlySnapshot, Entry, Transport};
 use crate::sandbox::{
     BACK_END, BENIGN_PROCESSOR, Conditions, Entrance, Jail, Lack, Outcome, Snapshot, Stop,
-    TOLERATED_MAX, at_least, entrances, is_known, lesson,
+    TOLERATED_MAX, at_least, entrances, is_known, lesson, with_output,
 };
 use crate::{Bundle, Error};
 use visit::Visit;
@@ -102,6 +102,10 @@ fn run_chosen(
         return Err(Error::service(folder, problem));
     }
 
+    if bundle.is_worker() {
+        refuse_deaf_worker(&snapshot, folder, bundle.manifest.entry_point().1)?;
+    }
+
     let Lessons { mut faults, mut warnings, .. } = lessons;
     faults.retain(|_, (fault, _)| bundle.sites().get(fault.name.site).is_some());
     if faults.len() > TOLERATED_MAX {
@@ -167,6 +171,27 @@ fn call_before_any_input(snapshot: &Snapshot) -> Result<Option<u32>, Error> {
     Ok(of_one_port.copied().or(of_all_ports))
 }
 
+/// Part of a worker's start-up may run in each replay, so it can fail after its snapshot has been taken.
+fn refuse_deaf_worker(snapshot: &Snapshot, folder: &Path, program: &str) -> Result<(), Error> {
+    let mut output = Vec::new();
+    for entrance in entrances(snapshot)? {
+        let probe = entrance.transcript_of(Bytes::from_static(b"\n"));
+        let Outcome { outlook, heard, .. } = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
+        if (outlook.has_sent && !outlook.is_unread) || heard.lacks.contains_key(BACK_END) {
+            return Ok(());
+        }
+        output = heard.output;
+    }
+    if output.is_empty() {
+        output = snapshot.replay(&Transcript::default(), BENIGN_PROCESSOR)?.heard.output;
+    }
+    let why = format!(
+        "no attack on {program} could be signed: it reads nothing from its client. Compare its `worker` with what \
+         `cordon service watch` prints"
+    );
+    Err(Error::service(folder, with_output(why, &output)))
+}
+
 fn runs_program(call: u32) -> bool {
     [libc::SYS_execve, libc::SYS_execveat].contains(&call.into())
 }
@@ -180,8 +205,10 @@ impl Lessons {
         lessons.warnings.extend(idle.refused_in_start_up.map(|call| {
             format!("start-up {}. `cordon run` protects the server, but `check` will answer `unchecked`", needs(call))
         }));
-        let lacks =
+        let mut lacks =
             [&snapshot.lacks, &idle.heard.lacks].map(|it| at_least(it, Lack::InStartUp)).concat();
+        lacks.sort_unstable();
+        lacks.dedup();
         lessons.warnings.extend((!lacks.is_empty()).then(|| {
             format!(
                 "start-up looks for {}, which is not in `files`, and finds nothing. If your servers have it, \
