@@ -1,4 +1,4 @@
-"""The clients of a protected server, over TCP, TLS, SMTP's STARTTLS or UDP."""
+"""The clients of a protected server, over TCP, TLS, SMTP's STARTTLS, UDP, or a transport that its recipe has."""
 import asyncio
 import itertools
 import re
@@ -6,7 +6,7 @@ import socket
 import ssl
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple, Self
 
@@ -30,6 +30,17 @@ class From(bytes):
     def __new__(cls, connection: int, message: bytes) -> Self:
         made = super().__new__(cls, message)
         made.connection = connection
+        return made
+
+
+class Awaited(bytes):
+    """A message after which the client sends nothing until the reply has had these bytes."""
+
+    reply: bytes
+
+    def __new__(cls, message: bytes, reply: bytes) -> Self:
+        made = super().__new__(cls, message)
+        made.reply = reply
         return made
 
 
@@ -61,10 +72,12 @@ class Datagrams(asyncio.DatagramProtocol):
 
 
 class Endpoint(NamedTuple):
-    transport: str
+    transport: str | Callable[[int], Awaitable[Link]]
     port: int
 
     async def connect(self) -> Link:
+        if callable(self.transport):
+            return await self.transport(self.port)
         address = ("127.0.0.1", self.port)
         if self.transport == "udp":
             loop = asyncio.get_running_loop()
@@ -96,7 +109,7 @@ async def converse(endpoint: Endpoint, messages: list[bytes], linger_s: float) -
     """Sends one input, and stays until the server has been quiet for `linger_s`. On TCP, it then awaits the end."""
     links: dict[int, Link] = {}
     last = None
-    with suppress(OSError):
+    with suppress(OSError, EOFError):
         for message in messages:
             number = connection_of(message)
             if last is not None:
@@ -105,6 +118,8 @@ async def converse(endpoint: Endpoint, messages: list[bytes], linger_s: float) -
                 links[number] = await endpoint.connect()
             link, last = links[number], number
             link.write(message)
+            if isinstance(message, Awaited):
+                await asyncio.wait_for(link.reader.readuntil(message.reply), REPLY_TIMEOUT_S)
         while await read_within(link, linger_s):
             pass
         if isinstance(link.transport, asyncio.Transport) and endpoint.transport == "tcp":

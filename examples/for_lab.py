@@ -2,6 +2,7 @@
 import shutil
 import struct
 import subprocess
+import sys
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import islice
@@ -72,6 +73,8 @@ def write_settings(example: Protected) -> None:
 
 def write(example: Protected) -> None:
     """AddressSanitizer decides what is an attack and what is legitimate, as it does in a trial."""
+    if example.is_installed:
+        sys.exit(f"the lab cannot run {example.name}, which has several files or processes of its own")
     write_settings(example)
     # Debugging data is most of each file, and every machine of a run gets a copy.
     programs = [example.program, *(example.service / it for it in getattr(example.recipe, "LIBRARIES", []))]

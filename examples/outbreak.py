@@ -1,6 +1,7 @@
 """Attacks a running detector with each bug, and then sends unseen variants to the fleet's other servers."""
 import asyncio
 import itertools
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -25,7 +26,7 @@ BLOCKED_ATTACKS_MAX = 5
 def stand_by(server: Guarded, over: threading.Event) -> Counter[str]:
     def times() -> Iterator[float]:
         while not over.is_set():
-            yield time.monotonic() + BYSTANDERS_GAP_S
+            yield time.monotonic() + getattr(server.recipe, "BYSTANDERS_GAP_S", BYSTANDERS_GAP_S)
 
     script = partial(getattr(server.recipe, "stateless_bystander", server.recipe.bystander), server.example)
     return asyncio.run(clients.bystand(server.bystanders_endpoint, script, times()))
@@ -115,6 +116,19 @@ def count_false_blocks(truth: Sanitized, targets: list[Guarded]) -> int:
     return stopped() - before
 
 
+def count_leaks(example: Protected) -> int:
+    """How many of the recipe's `SECRETS` are in what every host can read."""
+    if not (secrets := getattr(example.recipe, "SECRETS", [])):
+        return 0
+    export = example.work / "export"
+    export.unlink(missing_ok=True)
+    config = example.work / "fleet/operator.toml"
+    subprocess.run([example.cordon, "audit", "--export", export, "--config", config], check=True, capture_output=True)
+    leaked = sum(secret in export.read_bytes() for secret in secrets)
+    print(f"{leaked} of {len(secrets)} secrets are in the evidence", flush=True)
+    return leaked
+
+
 def run(example: Protected) -> bool:
     """Returns whether every variant was stopped, and no other request was blocked or lost."""
     with ExitStack() as stack:
@@ -127,8 +141,9 @@ def run(example: Protected) -> bool:
         bystanders = [pool.submit(stand_by, server, over) for server in servers]
         stopped = [outbreak(truth, servers[0], servers[1:], bug) for bug in example.bugs]
         blocked = count_false_blocks(truth, servers[:2])
+        leaked = count_leaks(example)
         ended = sum(outcomes(api)["worker_ended"] for api in apis)
     tally = sum((bystander.result() for bystander in bystanders), Counter[str]())
     print(f"{blocked} of {example.options.legitimate} legitimate inputs were blocked, and {ended} workers ended;",
           f"{tally.total() - tally['right']} of {tally.total()} other requests were lost or wrong")
-    return all(stopped) and not blocked and tally["right"] == tally.total()
+    return all(stopped) and not blocked and not leaked and tally["right"] == tally.total()

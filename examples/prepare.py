@@ -25,7 +25,7 @@ def load(path):
 
 def toml(value):
     if isinstance(value, dict):
-        return "{ " + ", ".join(f"{json.dumps(key)} = {toml(item)}" for key, item in value.items()) + " }"
+        return "{ " + ", ".join(f"{json.dumps(str(key))} = {toml(item)}" for key, item in value.items()) + " }"
     if isinstance(value, list):
         return "[\n" + "".join(f"    {toml(item)},\n" for item in value) + "]"
     return json.dumps(value)

@@ -29,44 +29,54 @@ class Protected(prepare.Example):
         self.cordon = Path(shutil.which(options.cordon) or options.cordon).resolve()
         self.package = self.recipe.PACKAGES[0]
         self.service, self.sanitized = self.work / "protected", self.work / "protected-sanitized"
-        self.program = self.service / Path(self.recipe.PROGRAM).name
+        # A recipe that installs its server has the programs' paths as they are in the folder `installed`.
+        self.is_installed = hasattr(self.recipe, "INSTALLED")
+        self.program_path = Path(self.recipe.INSTALLED if self.is_installed else Path(self.recipe.PROGRAM).name)
+        self.program = self.service / self.program_path
         inputs = [prepare.load(author / "inputs.py") for author in self.authors]
         self.all_bugs: dict[str, Generator] = {name: bug for one in inputs for name, bug in one.BUGS.items()}
         if unknown := set(options.bug) - set(self.all_bugs):
             sys.exit(f"{self.name} has no bug named {min(unknown)}. It has {', '.join(self.all_bugs)}")
         self.bugs = {name: self.all_bugs[name] for name in options.bug or self.all_bugs}
 
-    def arguments(self, port: int) -> list[str]:
-        return [argument.replace("PORT", str(port)) for argument in self.recipe.ARGUMENTS]
+    def arguments(self, port: int, root: Path) -> list[str]:
+        return [argument.replace("PORT", str(port)).replace("ROOT", str(root)) for argument in self.recipe.ARGUMENTS]
 
     def prepare(self) -> None:
         tools = ["build-essential", "clang-19", "libclang-rt-19-dev", "llvm-19-dev", *self.recipe.PROTECTED_TOOLS]
         subprocess.run([prepare.SCRIPTS / "need", *tools], check=True)
         self.fetch([self.package])
-        shutil.rmtree(self.service, ignore_errors=True)
+        for folder in self.service, self.sanitized:
+            shutil.rmtree(folder, ignore_errors=True)
         self.service.mkdir()
-        self.write_service()
+        self.write_settings({})
         bugs = [author / "bugs.patch" for author in self.authors]
         hook = [] if self.options.no_hook else list(self.folder.glob("hook.patch"))
         variables = {"CC": f"{self.cordon} cc", "CXX": f"{self.cordon} c++",
                      "CORDON_SERVICE": str(self.service / "service.toml")}
         self.build(self.service, variables, bugs + hook, [self.cordon])
         if self.options.action in ("trial", "lab"):
-            flags = f"-fsanitize=address {getattr(self.recipe, 'SANITIZER_FLAGS', '')}"
+            # The C library's own checks would end the server first, with no report.
+            flags = f"-fsanitize=address -Wp,-U_FORTIFY_SOURCE {getattr(self.recipe, 'SANITIZER_FLAGS', '')}"
             variables = {"CC": f"clang-19 {flags}", "CXX": f"clang++-19 {flags}", "ASAN_OPTIONS": "detect_leaks=0"}
             self.build(self.sanitized, variables, bugs, [])
+        self.write_service()
         self.write_benign()
 
     def write_service(self) -> None:
+        """A recipe's `rehearse` replaces what must not leave a live server, and returns the settings for that."""
+        products = set(self.service.rglob("*"))
         self.recipe.configure(self, self.service, self.recipe.PORT)
-        files = sorted(str(path.relative_to(self.service)) for path in self.service.rglob("*") if path.is_file())
-        settings = {
-            "name": self.name,
-            "command": [f"./{self.program.name}", *self.arguments(self.recipe.PORT)],
-            **self.recipe.SETTINGS,
-            "throwaway_keys": [file for file in files if file == identity.FILE],
-            "files": {file: file for file in files},
-        }
+        own = self.recipe.rehearse(self) if hasattr(self.recipe, "rehearse") else {}
+        made = (path for path in self.service.rglob("*") if path.is_file() and path not in products)
+        files = sorted(str(path.relative_to(self.service)) for path in made)
+        keys = [file for file in files if file == identity.FILE] + own.pop("throwaway_keys", [])
+        listed = {file: file for file in files} | own.pop("files", {})
+        self.write_settings({"throwaway_keys": keys, "files": listed, **own})
+
+    def write_settings(self, more: dict[str, object]) -> None:
+        command = [f"./{self.program_path}", *self.arguments(self.recipe.PORT, self.service)]
+        settings = {"name": self.name, "command": command, **self.recipe.SETTINGS, **more}
         lines = (f"{key} = {prepare.toml(value)}\n" for key, value in settings.items())
         (self.service / "service.toml").write_text("".join(lines))
 
@@ -82,6 +92,9 @@ class Protected(prepare.Example):
             self.shell(f"compiling {self.name} with {variables['CC']}", f"JOBS={self.options.jobs}\n{script}", tree)
             stamp.touch()
         into.mkdir(exist_ok=True)
+        if self.is_installed:
+            shutil.copytree(tree / "installed", into, symlinks=True, dirs_exist_ok=True)
+            return
         for product in self.recipe.PROGRAM, *getattr(self.recipe, "LIBRARIES", []):
             shutil.copy(tree / product, into)
 
@@ -90,13 +103,15 @@ class Protected(prepare.Example):
         folder, rng = self.work / "candidates", random.Random("benign")
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
-        for index in range(prepare.BENIGN_REQUESTS):
-            (folder / f"{index:03}").write_bytes(b"".join(self.generate(self.inputs.legitimate, rng)))
+        sample = getattr(self.recipe, "benign_sample", b"".join)
+        for index in range(getattr(self.recipe, "BENIGN_REQUESTS", prepare.BENIGN_REQUESTS)):
+            (folder / f"{index:03}").write_bytes(sample(self.generate(self.inputs.legitimate, rng)))
         # Its warning of an empty benign/ goes to the log, since that is about to be filled.
         build = shlex.join([str(self.cordon), "service", "build", str(self.service)])
         self.shell("choosing benign requests", build, folder)
         replay: list[str | Path] = [self.cordon, "service", "replay", self.service, *sorted(folder.iterdir())]
         for line in subprocess.run(replay, check=True, stdout=subprocess.PIPE).stdout.splitlines():
-            if (result := json.loads(line))["verdict"] != "clean":
+            # A request that needs another program or a customer's file has no verdict, and may still teach something.
+            if (result := json.loads(line)).get("faults") or (result["verdict"] != "clean" and not self.is_installed):
                 Path(result["file"]).unlink()
         folder.rename(self.service / "benign")

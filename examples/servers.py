@@ -15,6 +15,7 @@ from contextlib import suppress
 from functools import cached_property
 from itertools import islice
 from pathlib import Path
+from types import ModuleType
 from typing import Any, Self
 
 import clients
@@ -34,10 +35,13 @@ SHORT_NAME_DIGITS = 12
 class Server:
     """A server in a folder of its own, with its back end if the recipe has one."""
 
-    def __init__(self, example: Protected, label: str, command: list[str | Path]) -> None:
+    def __init__(self, example: Protected, label: str, command: list[str | Path], programs: Path) -> None:
+        """`command` starts the server's program, which is in the folder `programs`."""
         self.example, self.recipe, self.starts = example, example.recipe, 0
         self.port, self.root = native.free_port(), example.work / "running" / label
-        self.command = [*command, *example.arguments(self.port)]
+        self.command = [*surroundings(self.recipe), *command, programs / example.program_path]
+        self.command += example.arguments(self.port, self.root)
+        self.programs = programs
         self.environment = dict(os.environ)
         transport = getattr(self.recipe, "TRANSPORT", "tcp")
         self.endpoint = clients.Endpoint(transport, self.port)
@@ -46,6 +50,8 @@ class Server:
     def __enter__(self) -> Self:
         shutil.rmtree(self.root, ignore_errors=True)
         self.root.mkdir(parents=True)
+        # A master's configuration finds its workers through this link.
+        (self.root / "programs").symlink_to(self.programs)
         self.recipe.configure(self.example, self.root, self.port)
         has_back_end = hasattr(self.recipe, "BACK_END")
         self.back_end = self.spawn([*self.recipe.BACK_END, str(self.port)]) if has_back_end else None
@@ -66,7 +72,7 @@ class Server:
     def spawn(self, command: list[str | Path]) -> subprocess.Popen[bytes]:
         with open(self.root / "output", "a") as output:
             return subprocess.Popen(command, cwd=self.root, env=self.environment, stdin=subprocess.DEVNULL,
-                                    stdout=output, stderr=output, process_group=0)
+                                    stdout=output, stderr=output, start_new_session=True)
 
     def start(self) -> None:
         self.starts += 1
@@ -85,7 +91,7 @@ class Server:
 
     def send(self, messages: list[bytes]) -> None:
         """Sends one input, and returns once the server answers again. It is restarted if the input ended it."""
-        asyncio.run(clients.converse(self.endpoint, messages, LINGER_S))
+        asyncio.run(clients.converse(self.endpoint, messages, getattr(self.recipe, "LINGER_S", LINGER_S)))
         deadline = time.monotonic() + native.TIMEOUT_S
         while not asyncio.run(clients.is_answered(self.endpoint, self.recipe.PROBE, 1)):
             if time.monotonic() > deadline:
@@ -98,7 +104,7 @@ class Sanitized(Server):
     """The build with AddressSanitizer, which says what trips a bug and what is legitimate."""
 
     def __init__(self, example: Protected) -> None:
-        super().__init__(example, "sanitized", [example.sanitized / example.program.name])
+        super().__init__(example, "sanitized", [], example.sanitized)
         options = [native.SANITIZER_OPTIONS, *getattr(self.recipe, "SANITIZER_OPTIONS", [])]
         self.environment["ASAN_OPTIONS"] = ":".join([*options, f"log_path={self.root}/reports/report"])
 
@@ -159,8 +165,12 @@ class Guarded(Server):
     """The build with `cordon cc`, on the host whose API is at `api`."""
 
     def __init__(self, example: Protected, label: str, api: str, detect: str) -> None:
-        run: list[str | Path] = [example.cordon, "run", example.name, "--api", api, "--detect", detect, "--"]
-        super().__init__(example, label, [*run, example.program])
+        run: list[str | Path] = [example.cordon, "run", example.name, "--api", api, "--detect", detect]
+        for worker in getattr(example.recipe, "WORKERS", []):
+            run += ["--worker", example.service / worker]
+        for pattern in example.recipe.SETTINGS.get("customer_files", []):
+            run += ["--customer-files", pattern]
+        super().__init__(example, label, [*run, "--"], example.service)
         self.api = api
 
     def signatures(self) -> int:
@@ -187,6 +197,29 @@ class Guarded(Server):
         lines = Path(data).with_name("agent.log").read_text().split("\n")[:-1]
         records = (json.loads(line) for line in lines if line.startswith("{"))
         return [it["bug"] for it in records if it.get("event") in ("block", "ran_on", "undecided")]
+
+
+def surroundings(recipe: ModuleType) -> list[str]:
+    """The words that give a server its recipe's `MOUNTS` and `USER_ID`, and leave the machine as it is."""
+    words = []
+    if mounts := getattr(recipe, "MOUNTS", {}):
+        steps = "".join(f"mount --bind {source} {place} && " for place, source in mounts.items())
+        words += ["unshare", "--mount", "sh", "-c", f'{steps}exec "$@"', "sh"]
+    if user := getattr(recipe, "USER_ID", None):
+        words += ["unshare", f"--map-user={user}", f"--map-group={user}"]
+    return words
+
+
+def rehearse(example: Protected, *sessions: list[bytes]) -> None:
+    """Runs a server with throwaway keys under `cordon service watch`, which saves what its workers' back ends say."""
+    watch: list[str | Path] = [example.cordon, "service", "watch", "--save", example.service, "--"]
+    with Server(example, "rehearsal", watch, example.service) as server:
+        for session in sessions:
+            server.send(session)
+    enrolled = [Path(worker).name for worker in example.recipe.WORKERS]
+    for saved in example.service.glob("*.back-ends"):
+        if saved.stem not in enrolled:
+            saved.unlink()
 
 
 def end(process: subprocess.Popen[bytes]) -> None:

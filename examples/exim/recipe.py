@@ -3,7 +3,7 @@ from pathlib import Path
 
 import identity
 import prepare
-from clients import Exchanges
+import smtp
 
 PACKAGES = ["exim4"]
 PROTECTED_TOOLS = ["libdb-dev", "libgnutls28-dev", "libpcre2-dev", "pkg-config"]
@@ -38,6 +38,7 @@ smtp_enforce_sync = false
 notifier_socket =
 acl_smtp_rcpt = accept
 """
+bystander = smtp.bystander
 
 
 def configure(example: prepare.Example, root: Path, port: int) -> None:
@@ -48,15 +49,3 @@ def configure(example: prepare.Example, root: Path, port: int) -> None:
     (root / "spool").chmod(0o777)
     (root / "spool/README").write_text("Exim's queue and logs\n")
     (root / "exim.conf").write_text(CONFIGURATION.replace("ROOT", str(root)).replace("PORT", str(port)))
-
-
-def bystander(example: prepare.Example, name: str) -> Exchanges:
-    yield b"HELO client.example\r\n", b"\r\n", rb"250 .*"
-    for count in range(100):
-        yield b"MAIL FROM:<ada@client.example>\r\n", b"\r\n", rb"250 .*"
-        yield b"RCPT TO:<bob@mail.example>\r\n", b"\r\n", rb"250 .*"
-        if count % 20:
-            yield b"RSET\r\n", b"\r\n", rb"250 .*"
-        else:
-            yield b"DATA\r\n", b"\r\n", rb"354 .*"
-            yield f"Subject: {count}\r\n\r\n{name}\r\n.\r\n".encode(), b"\r\n", rb"250 OK id=.*"
