@@ -7,11 +7,13 @@
 
 #include "llvm/Analysis/CaptureTracking.h"
 #include "llvm/Analysis/ValueTracking.h"
+#include "llvm/IR/DebugInfoMetadata.h"
 #include "llvm/IR/IRBuilder.h"
 #include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/MDBuilder.h"
+#include "llvm/Support/xxhash.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
@@ -42,6 +44,12 @@ CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *>
     auto *type = FunctionType::get(builder.getVoidTy(), types, fixed != SIZE_MAX);
     const Runtime runtime(*builder.GetInsertBlock()->getModule());
     return builder.CreateCall(type, runtime.function(("cordon_undo_" + name).str(), type), arguments);
+}
+
+Value *fieldOfLog(IRBuilder<> &builder, LogField index) {
+    const Runtime runtime(*builder.GetInsertBlock()->getModule());
+    GlobalVariable *log = runtime.threadLocal("cordon_undo_log", ArrayType::get(builder.getPtrTy(), 3));
+    return builder.CreateConstGEP1_32(builder.getPtrTy(), builder.CreateThreadLocalAddress(log), index);
 }
 
 // The linker defines these at the ends of each section, in every program and library that has the section.
@@ -77,6 +85,14 @@ std::optional<Effects> effectsOfCall(const CallBase &call) {
     return effects;
 }
 
+// A number for the call's place in the source, which all copies of its function share.
+uint64_t placeOf(const CallBase &call) {
+    std::string place = call.getCalledOperand()->getName().str();
+    for (const DILocation *at = call.getDebugLoc(); at; at = at->getInlinedAt())
+        place += (" " + at->getFilename() + ":" + Twine(at->getLine()) + ":" + Twine(at->getColumn())).str();
+    return xxh3_64bits(place);
+}
+
 class Logger {
 public:
     Logger(Function &function, const SmallPtrSetImpl<const Function *> &logging)
@@ -86,6 +102,10 @@ public:
 
     void logEverything() {
         noteVariables();
+        if (function.getName().ends_with(".resumed")) {
+            before(function.front().getTerminator());
+            runtime.callSparingly(builder, "cordon_undo_resumed", {});
+        }
         SmallPtrSet<const Instruction *, 32> saved;
         for (const Run &run : findRuns(function, [&](const Value *pointer) { return needsEntry(pointer); })) {
             before(run.stores.front());
@@ -152,11 +172,7 @@ private:
         builder.SetCurrentDebugLocation(location);
     }
 
-    Value *field(LogField index) {
-        GlobalVariable *log = runtime.threadLocal("cordon_undo_log", ArrayType::get(builder.getPtrTy(), 3));
-        return builder.CreateConstGEP1_32(builder.getPtrTy(), builder.CreateThreadLocalAddress(log), index);
-    }
-
+    Value *field(LogField index) { return fieldOfLog(builder, index); }
     Value *load(LogField index) { return builder.CreateLoad(builder.getPtrTy(), field(index)); }
     Value *asNumber(Value *pointer) { return builder.CreatePtrToInt(pointer, builder.getInt64Ty()); }
     Value *asSize(Value *number) { return builder.CreateZExtOrTrunc(number, builder.getInt64Ty()); }
@@ -442,7 +458,7 @@ private:
         SmallVector<Use *> uses(make_pointer_range(call.uses()));
         before(call.getNextNode());
         Value *result = asSize(builder.CreateBitCast(&call, builder.getIntNTy(bits)));
-        result = runtime.call(builder, "cordon_undo_reading", {result, filled, bytes}, builder.getInt64Ty());
+        result = runtime.call(builder, "cordon_undo_reading", {result, filled, bytes, builder.getInt64(placeOf(call))}, builder.getInt64Ty());
         result = builder.CreateBitCast(builder.CreateTrunc(result, builder.getIntNTy(bits)), call.getType());
         for (Use *use : uses) use->set(result);
     }
@@ -544,9 +560,7 @@ private:
             for (Value *seal : seals) before(builder.CreateStore(builder.getInt64(0), seal, true));
             if (isOriginal()) before(runtime.ifPresent(&*builder.GetInsertPoint()));
             Value *slot = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
-            Value *beyond = asNumber(builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, 1));
-            Value *sum = builder.CreateBinaryIntrinsic(Intrinsic::uadd_with_overflow, beyond, asNumber(load(InvertedTop)));
-            onlyIf(builder.CreateExtractValue(sum, 1), true);
+            onlyIf(isWatched(builder, slot), true);
             callRuntime(builder, seals.empty() ? "leave" : "leave_noted",
                         {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
         }
@@ -583,6 +597,12 @@ bool readsInput(const CallBase &call) {
     return effects && effects->effect == Effect::ReadsInput;
 }
 
+Value *isWatched(IRBuilder<> &builder, Value *slot) {
+    Value *beyond = builder.CreatePtrToInt(builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, 1), builder.getInt64Ty());
+    Value *invertedTop = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), fieldOfLog(builder, InvertedTop)));
+    return builder.CreateExtractValue(builder.CreateBinaryIntrinsic(Intrinsic::uadd_with_overflow, beyond, invertedTop), 1);
+}
+
 void instrument(Module &module, ArrayRef<Cloned> functions) {
     SmallPtrSet<const Function *, 32> logging;
     // A function that touches no memory has no clone, and needs none.
@@ -596,7 +616,7 @@ void instrument(Module &module, ArrayRef<Cloned> functions) {
         if (function.original->hasExactDefinition() && function.original->isDSOLocal()) logging.insert(function.original);
         for (Function *clone : function.clones) {
             // A detector runs most of the small functions that leave gaps.
-            const bool isCommon = clone == function.clones.front() || clone->getName().ends_with(".below");
+            const bool isCommon = clone == function.clones.front() || clone->getName().ends_with(".below") || clone->getName().ends_with(".quiet");
             clone->setSection(isCommon ? ClonesSection : RareClonesSection);
             logging.insert(clone);
         }

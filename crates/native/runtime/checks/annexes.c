@@ -81,6 +81,7 @@ static __attribute__((noinline)) COLD_ENTRY void free_pieces(struct annex *annex
         if (piece->offset_in_parent >= to) break;
         if (piece->is_freed || piece->offset_in_parent + piece->bytes <= from) continue;
         cordon_undo_save(&piece->is_freed, sizeof piece->is_freed);
+        if (is_held_long(piece->origin)) cordon_levels_note_freed(piece->origin);
         piece->is_freed = true;
         watch(annex, piece);
     }
@@ -100,6 +101,23 @@ static struct annex *turn_to_parent_of(const char *block) {
     return annex && (size_t)(block - latest.parent) < annex->parent_bytes ? annex : NULL;
 }
 
+/* The block lies at `from` in the annex's parent, beyond all that has been carved. Returns null if the annex is full. */
+static inline char *add_piece(struct annex *annex, size_t from, const char *block, size_t bytes, uint32_t origin) {
+    const size_t count = annex->count;
+    char *margin = (char *)annex + annex->used, *room = (char *)round_up((uintptr_t)margin + PIECE_PADDING, stand_in_alignment(block, bytes));
+    struct piece *piece = piece_at(annex, count);
+    if (UNLIKELY(room + bytes + PIECE_PADDING > (char *)piece)) return NULL;
+    annex->carved = from + bytes;
+    *piece = (struct piece){room - (char *)annex, bytes, from, false, origin};
+    /* The margin before it is often that of the previous piece, where a tolerated write may have stored something. */
+    margin += PIECE_PADDING;
+    clear_margin(room - PIECE_PADDING > margin ? room - PIECE_PADDING : margin);
+    clear_margin(room + bytes);
+    annex->used = room + bytes - (char *)annex;
+    __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
+    return room;
+}
+
 char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     struct annex *annex = latest.link ? __atomic_load_n(latest.link, __ATOMIC_ACQUIRE) : NULL;
     if (UNLIKELY(!annex || (size_t)(block - latest.parent) >= annex->parent_bytes)) {
@@ -110,19 +128,7 @@ char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     }
     size_t from = block - latest.parent;
     if (UNLIKELY(bytes - 1 >= annex->parent_bytes - from || !enter(annex))) return NULL;
-    size_t count = annex->count;
-    char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, stand_in_alignment(block, bytes));
-    if (LIKELY(from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece_at(annex, count))) {
-        *piece_at(annex, count) = (struct piece){room - (char *)annex, bytes, from, false, origin};
-        /* The margin before it is often that of the previous piece, where a tolerated write may have stored something. */
-        const size_t spare = room - ((char *)annex + annex->used + PIECE_PADDING);
-        clear_margin(room - smaller(spare, PIECE_PADDING));
-        clear_margin(room + bytes);
-        annex->used = room + bytes - (char *)annex;
-        __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
-    } else {
-        room = NULL;
-    }
+    char *room = LIKELY(from >= annex->carved) ? add_piece(annex, from, block, bytes, origin) : NULL;
     if (annex->carved < from + bytes) annex->carved = from + bytes;
     leave(annex);
     return room;
@@ -151,9 +157,11 @@ void cordon_annex_release(struct slot parent) {
     struct slot slot = slot_at(annex);
     cordon_undo_save((void *)link, sizeof(void *));
     *link = NULL;
-    unsigned roles = 0;
-    for (size_t left = cordon_mode ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
-    bool is_held = roles & (NAMED_FOR_FREED | HELD_FOR_SITE);
+    bool is_held = false;
+    for (size_t left = cordon_mode & MAY_HOLD_LONG ? annex->count : 0; left--;) {
+        const uint32_t origin = piece_at(annex, left)->origin;
+        if (is_held_long(origin)) is_held = true, cordon_levels_note_freed(origin);
+    }
     if (UNLIKELY(is_held || annex->has_marks)) {
         cordon_undo_save(slot_tag(slot), sizeof(uint32_t));
         set_tag(slot, block_bytes(slot), (is_held ? HELD_ANNEX_ORIGIN : ANNEX_ORIGIN) << CORDON_ORIGIN_SHIFT, BLOCK_MARKED);
@@ -192,5 +200,5 @@ bool cordon_annex_has_named(struct slot slot) {
     struct annex *annex = annex_in(slot);
     unsigned roles = 0;
     for (size_t left = annex ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
-    return roles & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+    return roles & NAMED_FOR_BOUNDS;
 }

@@ -22,9 +22,8 @@ static inline bool is_annex(struct slot slot) { return (*slot_tag(slot) >> CORDO
 
 /* A stand-in is as well aligned as its block could need to be. */
 static inline size_t stand_in_alignment(const char *block, size_t bytes) {
-    uintptr_t bits = round_down((uintptr_t)block, CORDON_GRANULE) | ((uintptr_t)block % CORDON_GRANULE ? CORDON_GRANULE : 0);
-    bits |= bytes % 16 ? 16 : bytes | PAGE_BYTES;
-    return bits & -bits;
+    const uintptr_t bits = (uintptr_t)block | (bytes % 16 ? 16 : bytes | PAGE_BYTES);
+    return ((bits - 1) & ~bits | (CORDON_GRANULE - 1)) + 1;
 }
 
 /* Turns the thread to the annex of `parent`, and frees the pieces whose memory the pool is handing out as `block`. */
@@ -36,7 +35,7 @@ void cordon_annex_release(struct slot parent);
 struct piece *cordon_annex_find(struct slot slot, const char *address);
 /* Marks the surroundings of the pieces that have become watched. */
 void cordon_annex_watch(struct slot slot);
-/* Whether a signature names the origin of any of its pieces. */
+/* Whether an overrun names the origin of any of its pieces. */
 bool cordon_annex_has_named(struct slot slot);
 static inline void cordon_annex_prefetch(struct slot slot) {
     __builtin_prefetch(slot_start(slot));

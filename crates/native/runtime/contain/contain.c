@@ -267,7 +267,7 @@ bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
     cordon_may_recover = false;
     /* A signature for unwritten bytes has the allocator clear them, and stops no request. */
     if (decision == CORDON_PROCEED || fault->kind == CORDON_UNWRITTEN) return false;
-    cordon_levels_note(CORDON_FAULT_STOPPED);
+    cordon_levels_rise_and_search();
     cordon_note_stop(fault, decision);
     fault->kind == CORDON_ABORT ? contain_abort(fault) : contain(fault, intact);
     return true;
