@@ -60,18 +60,33 @@ bool standsForItsCaller(const Function &function) {
            function.getName().ends_with(".inline");
 }
 
+// The texts of the attributes `annotate` on a function or a global.
+SmallVector<StringRef> annotationsOf(const GlobalValue &global) {
+    SmallVector<StringRef> texts;
+    for (const User *user : global.users()) {
+        auto *annotation = dyn_cast<ConstantStruct>(user);
+        StringRef text;
+        if (annotation && annotation->getNumOperands() > 1 && annotation->getOperand(1)->getType()->isPointerTy() &&
+            getConstantStringInfo(annotation->getOperand(1), text))
+            texts.push_back(text);
+    }
+    return texts;
+}
+
 // Clang drops `no_sanitize` unless that sanitizer is on, so `cordon cc` has macros turn it into what is kept.
 bool isExempt(const Function &function) {
+    auto exempts = [](StringRef text) { return text.starts_with("cordon.no_sanitize ") && text.contains("\"address\""); };
     return function.hasFnAttribute(Attribute::DisableSanitizerInstrumentation) ||
-           function.hasFnAttribute(Attribute::NoProfile) ||
-           any_of(function.users(), [](const User *user) {
-               auto *annotation = dyn_cast<ConstantStruct>(user);
-               StringRef text;
-               return annotation && annotation->getNumOperands() > 1 &&
-                      annotation->getOperand(1)->getType()->isPointerTy() &&
-                      getConstantStringInfo(annotation->getOperand(1), text) &&
-                      text.starts_with("cordon.no_sanitize ") && text.contains("\"address\"");
-           });
+           function.hasFnAttribute(Attribute::NoProfile) || any_of(annotationsOf(function), exempts);
+}
+
+// A patch may leave a bug's keys as they were, and its signature would then slow the patched build for ever. Such an annotation
+// gives a function's places, or a global, new keys. Without one, this is empty.
+std::string patchesOf(const GlobalValue *global) {
+    SmallVector<StringRef> marks = global ? annotationsOf(*global) : SmallVector<StringRef>();
+    erase_if(marks, [](StringRef text) { return !text.starts_with("cordon.patched"); });
+    sort(marks);
+    return join(marks, "");
 }
 
 std::string baseName(StringRef path) { return sys::path::filename(path).str(); }
@@ -122,9 +137,10 @@ void Sites::name(Function &function) {
     Site whole = siteOfSubprogram(function.getSubprogram(), function);
     whole.isExempt = isExempt(function);
     StringMap<unsigned> ordinals;
+    const std::string patches = patchesOf(&function);
     auto keyAt = [&](const Twine &position) {
         std::string text = position.str();
-        return hashKey(whole.file + " " + whole.function + " " + text + " " + Twine(ordinals[text]++));
+        return hashKey(whole.file + " " + whole.function + " " + text + " " + Twine(ordinals[text]++) + patches);
     };
     for (Instruction &instruction : instructions(function)) {
         Site site = whole;
@@ -195,7 +211,7 @@ SmallVector<Site, 1> Sites::of(const Instruction &instruction) const {
 Site Sites::ofFunction(const Function &function) {
     Site site = siteOfSubprogram(function.getSubprogram(), function);
     site.function = StringRef(site.function).split('.').first.str();
-    site.key = hashKey(site.file + " " + site.function);
+    site.key = hashKey(site.file + " " + site.function + patchesOf(function.getParent()->getFunction(site.function)));
     return site;
 }
 
@@ -223,7 +239,7 @@ Site Sites::ofGlobal(const GlobalVariable &global) {
     StringRef name = global.getName(), stem = withoutNumber(name);
     if (stem.consume_back(".")) name = stem;
     site.variable = name.str();
-    site.key = hashKey(site.file + " g " + name);
+    site.key = hashKey(site.file + " g " + name + patchesOf(&global));
     return site;
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::arming::Table;
 use crate::fault::Fault;
 use crate::identity::Identity;
-use crate::name::BugName;
+use crate::name::{BugName, SiteKey};
 use crate::transcript::TRANSCRIPT_BYTES_MAX;
 
 /// The longest frame. Only a table or a transcript comes near it.
@@ -204,6 +204,8 @@ pub enum ToAgent {
     /// The server has ended. If the socket closes without this, the sidecar was killed.
     Ended,
     Crash(Crash),
+    /// A named site or object keeps the server checking everywhere, or none does any longer.
+    Slowed(Option<SiteKey>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -196,9 +196,11 @@ void cordon_annex_watch(struct slot slot) {
     }
 }
 
-bool cordon_annex_has_named(struct slot slot) {
+uint64_t cordon_annex_named_key(struct slot slot) {
     struct annex *annex = annex_in(slot);
-    unsigned roles = 0;
-    for (size_t left = annex ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
-    return roles & NAMED_FOR_BOUNDS;
+    for (size_t left = annex ? annex->count : 0; left--;) {
+        const uint32_t origin = piece_at(annex, left)->origin;
+        if (*origin_roles(origin) & NAMED_FOR_BOUNDS) return origin_key(origin);
+    }
+    return 0;
 }

@@ -35,8 +35,8 @@ void cordon_annex_release(struct slot parent);
 struct piece *cordon_annex_find(struct slot slot, const char *address);
 /* Marks the surroundings of the pieces that have become watched. */
 void cordon_annex_watch(struct slot slot);
-/* Whether an overrun names the origin of any of its pieces. */
-bool cordon_annex_has_named(struct slot slot);
+/* The key of any of its pieces whose origin an overrun names, or 0. */
+uint64_t cordon_annex_named_key(struct slot slot);
 static inline void cordon_annex_prefetch(struct slot slot) {
     __builtin_prefetch(slot_start(slot));
     for (size_t back = 1; back < 512; back += 64) __builtin_prefetch(slot_start(slot) + block_bytes(slot) - back);

@@ -325,7 +325,7 @@ void cordon_levels_reset(void);
 void cordon_levels_forked(void);
 /* These make the process alert. The first comes before a named block or variable is made. The second comes before a block is
  * freed whose origin `is_held_long`. */
-void cordon_levels_rise(void);
+void cordon_levels_rise(uint64_t key);
 void cordon_levels_note_freed(uint32_t origin);
 
 void cordon_gates_remove(const struct cordon_unit *unit);
@@ -337,7 +337,8 @@ uint64_t cordon_find_lasting_key(void);
 
 /* A block that is newer than its signature lies in a watched region, so the others need not be searched again. */
 void cordon_search_blocks_again(bool is_whole);
-enum block_search { NAMED_BLOCK_FOUND, SEARCH_UNFINISHED, NO_NAMED_BLOCK } cordon_search_blocks(void);
+/* Searches a slice, and returns whether the search has ended with no named block. If it finds one, it gives that block's key. */
+bool cordon_search_blocks(uint64_t *key);
 
 /* ---- quarantine.c and sweep.c */
 
@@ -431,8 +432,8 @@ extern cordon_lock cordon_globals_lock;
 
 /* Marks the surroundings of every thread's variables that have become watched. */
 void cordon_watch_variables(void);
-/* Whether any thread has a variable on record that a signature names. */
-bool cordon_has_named_variable(void);
+/* The key of a variable that any thread has on record and that a signature names, or 0. */
+uint64_t cordon_find_named_variable(void);
 /* In the child of a fork, drops the variables of the threads that are gone. */
 void cordon_forget_other_threads(void);
 bool cordon_is_on_own_stack(void);

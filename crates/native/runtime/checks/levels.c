@@ -9,11 +9,14 @@
 #include <errno.h>
 #include <stdatomic.h>
 
+#include "../judge/judge.h"
 #include "checks.h"
 #include "cordon_undo.h"
 
 /* A server that often makes a named object would otherwise spend its time on changing levels. */
 enum { WAITS_BEFORE_CALMING = 64 };
+/* A process counts as slow once it has been alert for this many more waits than it has been quiet. */
+enum { SLOW_WAITS = 256 };
 
 volatile enum cordon_level cordon_level;
 static _Atomic unsigned near_threads, waits_left;
@@ -22,13 +25,16 @@ static _Atomic bool has_new_names, has_neared, needs_whole_search;
 /* The origin of a named block that has been freed. A pointer to that may be anywhere, for good. */
 static _Atomic uint32_t freed_origin;
 static __thread bool is_near;
+/* The key that last made or kept the process alert. Threads may miscount the waits. */
+static volatile uint64_t slowing_key;
+static volatile unsigned slow_waits;
 
 /* Units are often added by the hundred, so the gates are worked out only at the next wait. */
 void cordon_levels_reset(void) {
     const bool may_calm = cordon_mode && !(cordon_mode & WATCHES_EVERYTHING);
     if (cordon_level == CORDON_LEVEL_QUIET) cordon_set_gates(0, CORDON_GATE_ALERT);
     has_new_names = may_calm;
-    waits_left = 0;
+    waits_left = slow_waits = slowing_key = 0;
     if (freed_origin && !is_held_long(freed_origin)) freed_origin = 0;
     cordon_level = may_calm ? CORDON_LEVEL_ALERT : CORDON_LEVEL_FIXED;
 }
@@ -59,18 +65,20 @@ static __attribute__((noinline)) COLD_ENTRY void come_near(void) {
     if (cordon_level >= CORDON_LEVEL_CALMING) with_lock(rise);
 }
 
-void cordon_levels_rise(void) {
-    if (UNLIKELY(!is_near) && !(cordon_mode & WATCHES_EVERYTHING)) come_near();
+void cordon_levels_rise(uint64_t key) {
+    if (LIKELY(is_near) || cordon_mode & WATCHES_EVERYTHING) return;
+    if (key && cordon_level != CORDON_LEVEL_FIXED) slowing_key = key;
+    come_near();
 }
 
 void cordon_levels_rise_and_search(void) {
-    cordon_levels_rise();
+    cordon_levels_rise(0);
     needs_whole_search = true;
 }
 
 void cordon_levels_note_freed(uint32_t origin) {
     if (!freed_origin) freed_origin = origin;
-    cordon_levels_rise();
+    cordon_levels_rise(0);
 }
 
 void cordon_levels_leave(void) {
@@ -82,7 +90,7 @@ void cordon_levels_forked(void) { near_threads = is_near; }
 
 static void plan(void) {
     if (!atomic_exchange(&has_new_names, false)) return;
-    if (cordon_find_lasting_key()) return (void)(cordon_level = CORDON_LEVEL_FIXED);
+    if ((slowing_key = cordon_find_lasting_key())) return (void)(cordon_level = CORDON_LEVEL_FIXED);
     cordon_name_gates();
     cordon_search_blocks_again(true);
 }
@@ -92,9 +100,11 @@ static bool has_no_named_object(void) {
     /* A thread that is still near may make its object behind the search. */
     if (near_threads) return has_neared = true, false;
     if (atomic_exchange(&needs_whole_search, false)) cordon_search_blocks_again(true);
-    const enum block_search found = is_marking() || cordon_has_named_variable() ? NAMED_BLOCK_FOUND : cordon_search_blocks();
-    if (found == NAMED_BLOCK_FOUND) waits_left = WAITS_BEFORE_CALMING;
-    return found == NO_NAMED_BLOCK;
+    uint64_t key = cordon_find_named_variable();
+    if (!key && !is_marking() && cordon_search_blocks(&key)) return true;
+    if (key) slowing_key = key;
+    if (key || is_marking()) waits_left = WAITS_BEFORE_CALMING;
+    return false;
 }
 
 static void calm(void) {
@@ -107,10 +117,24 @@ static void calm(void) {
     cordon_level = CORDON_LEVEL_QUIET;
 }
 
+/* The sidecar takes the key out again every few seconds, so it outlasts neither its cause nor this process. */
+static void count_slow_wait(void) {
+    const uint64_t key = freed_origin ? origin_key(freed_origin) : slowing_key;
+    if (!key) return;
+    if (slow_waits < SLOW_WAITS) slow_waits++;
+    else if (cordon_mailbox && !cordon_mailbox->slowing_key) cordon_mailbox->slowing_key = key;
+}
+
 void cordon_levels_wait(void) {
+    if (LIKELY(cordon_level == CORDON_LEVEL_QUIET)) {
+        const unsigned waits = slow_waits;
+        if (waits) slow_waits = waits - 1;
+        return;
+    }
     /* A rewind could bring a freed block back. */
-    if (LIKELY(cordon_level == CORDON_LEVEL_QUIET) || cordon_undo_open()) return;
+    if (cordon_undo_open()) return;
     cordon_levels_leave();
+    if (cordon_mode && !(cordon_mode & WATCHES_EVERYTHING)) count_slow_wait();
     if (cordon_level != CORDON_LEVEL_ALERT) return;
     const unsigned left = waits_left;
     if (has_new_names) with_lock(plan);

@@ -11,18 +11,18 @@ void cordon_search_blocks_again(bool is_whole) {
     if (!next.region || next.region >= first.region) next = first;
 }
 
-static bool is_named(struct slot slot) {
-    if (!is_live(slot_state(slot))) return false;
-    return is_annex(slot) ? cordon_annex_has_named(slot) : *origin_roles(slot_origin(slot)) & NAMED_FOR_BOUNDS;
+static uint64_t named_key_in(struct slot slot) {
+    if (!is_live(slot_state(slot))) return 0;
+    if (is_annex(slot)) return cordon_annex_named_key(slot);
+    return *origin_roles(slot_origin(slot)) & NAMED_FOR_BOUNDS ? origin_key(slot_origin(slot)) : 0;
 }
 
-enum block_search cordon_search_blocks(void) {
+bool cordon_search_blocks(uint64_t *key) {
     for (unsigned left = SLICE_SLOTS; next.region < &cordon_regions[REGION_COUNT]; next = (struct slot){next.region + 1, 1}) {
         for (; next.index < next.region->used; next.index++) {
             if (is_one_way(next) && (next.index = cordon_one_way_skip(next)) >= next.region->used) break;
-            if (is_named(next)) return NAMED_BLOCK_FOUND;
-            if (!left--) return SEARCH_UNFINISHED;
+            if ((*key = named_key_in(next)) || !left--) return false;
         }
     }
-    return NO_NAMED_BLOCK;
+    return true;
 }

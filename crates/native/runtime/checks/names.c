@@ -33,8 +33,8 @@ static void add_roles(uint64_t key, unsigned roles) {
     entry->next_roles |= roles;
 }
 
-/* Whether a quiet process finds every fault that the name covers. For most of these kinds, the site's own function must be all
- * that it takes. */
+/* Whether a quiet process deals with every fault that the name covers. That may take only the site's own function, the allocator,
+ * and the objects that levels.c follows. */
 static bool allows_quiet(const struct cordon_fault *name) {
     if (name->kind == CORDON_BOUNDS || name->kind == CORDON_FREED || name->kind == CORDON_UNWRITTEN) return true;
     return !name->object && (name->kind == CORDON_WILD || name->kind == CORDON_DIVISION);

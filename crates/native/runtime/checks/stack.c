@@ -41,7 +41,7 @@ static __attribute__((noinline)) COLD_ENTRY void mark_watched(const struct varia
     }
 }
 
-static bool has_named_variable(const struct cordon_variable *layout) {
+static uint64_t named_key_in(const struct cordon_variable *layout) {
     while (layout->key && !(roles_of(layout->key) & NAMED_OBJECT)) layout++;
     return layout->key;
 }
@@ -50,7 +50,8 @@ static bool has_named_variable(const struct cordon_variable *layout) {
 static __attribute__((noinline)) COLD_ENTRY void mark_afresh(const struct variable_frame *record) {
     const struct cordon_variable *last = record->layout;
     while (last[1].key) last++;
-    if (!(cordon_mode & WATCHES_EVERYTHING) && has_named_variable(record->layout)) cordon_levels_rise();
+    const uint64_t named_key = cordon_mode & WATCHES_EVERYTHING ? 0 : named_key_in(record->layout);
+    if (named_key) cordon_levels_rise(named_key);
     cordon_shadow_clear(record->storage, last->offset + object_of(record, last).bytes);
     mark_watched(record);
 }
@@ -316,16 +317,19 @@ static bool watch_list(struct variables *variables, void *unused) {
 
 void cordon_watch_variables(void) { cordon_threads_visit(watch_list, NULL); }
 
-static bool has_named(struct variables *variables, void *unused) {
-    (void)unused;
+static bool find_named(struct variables *variables, void *key) {
     struct variable_frame record;
     for (uint32_t at = 0; at < __atomic_load_n(&variables->count, __ATOMIC_ACQUIRE); at++) {
-        if (read_record(&variables->list[at], &record) && has_named_variable(record.layout)) return true;
+        if (read_record(&variables->list[at], &record) && (*(uint64_t *)key = named_key_in(record.layout))) return true;
     }
     return false;
 }
 
-bool cordon_has_named_variable(void) { return cordon_threads_visit(has_named, NULL); }
+uint64_t cordon_find_named_variable(void) {
+    uint64_t key = 0;
+    cordon_threads_visit(find_named, &key);
+    return key;
+}
 
 static bool forget_if_other(struct variables *variables, void *unused) {
     (void)unused;

@@ -131,7 +131,7 @@ static inline void *take_cached_watched(size_t bytes, uint32_t origin) {
 
 FLAT void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool armed = cordon_mode, watched = armed && is_watched(origin);
-    if (watched && *origin_roles(origin) & NAMED_FOR_BOUNDS) cordon_levels_rise();
+    if (watched && *origin_roles(origin) & NAMED_FOR_BOUNDS) cordon_levels_rise(origin_key(origin));
     size_t added = armed && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
     void *block = added || alignment > 16  ? NULL
                   : watched                ? take_cached_watched(bytes, origin)
@@ -192,7 +192,7 @@ static bool shrink_in_place(struct slot slot, size_t bytes, uint32_t origin) {
 
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (cordon_mode && *origin_roles(origin) & NAMED_FOR_BOUNDS)
-        in_watched_region(slot) ? cordon_levels_rise() : cordon_levels_rise_and_search();
+        in_watched_region(slot) ? cordon_levels_rise(origin_key(origin)) : cordon_levels_rise_and_search();
     if (shrink_in_place(slot, bytes, origin)) return true;
     if (!cordon_mode) return false;
     /* A small block moves if anyone could be watching for a pointer to its old place. A large one stays, or else

@@ -112,7 +112,8 @@ struct cordon_mailbox {
     _Atomic uint64_t holds_paid_at_ns;
     _Atomic uint32_t starter;
     _Atomic uint32_t program_inode;
-    uint8_t unused[540];
+    _Atomic uint64_t slowing_key;
+    uint8_t unused[532];
     _Atomic uint32_t stop_count;
     struct cordon_stop stops[CORDON_STOPS];
     struct cordon_tally tallies[CORDON_TALLIES];

@@ -142,7 +142,9 @@ pub struct MailboxFile {
     pub starter: AtomicU32,
     /// The lower half of the inode number of the program that it executes.
     pub program_inode: AtomicU32,
-    unused: SharedBytes<540>,
+    /// A named site or object for which a busy process checks everywhere. The sidecar clears it, and the process sets it again.
+    pub slowing_key: AtomicU64,
+    unused: SharedBytes<532>,
     /// How many have been written to `stops`, which is a ring.
     stop_count: AtomicU32,
     pub stops: [Stop; STOPS],
@@ -244,7 +246,7 @@ mod tests {
             .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
             .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns, starter, program_inode))
             .chain(
-                offsets!("cordon_mailbox", MailboxFile: stop_count, stops, tallies, transcripts),
+                offsets!("cordon_mailbox", MailboxFile: slowing_key, stop_count, stops, tallies, transcripts),
             );
         let mut source = "#include \"cordon_runtime.h\"\n#include \"cordon_shared.h\"\n".to_owned();
         source

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_native::link::{COUNTS_MAX, Count, Crash, Outcome};
-use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
+use cordon_native::{Fault, SiteKey, TRANSCRIPT_BYTES_MAX};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, memfd_create};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -94,6 +94,10 @@ impl Mailbox {
     /// Has the threads that are held look at the table and their deadlines again.
     pub fn wake_held(&self) {
         wake(&self.shared.answers);
+    }
+
+    pub fn take_slowing_key(&self) -> Option<SiteKey> {
+        SiteKey::new(self.shared.slowing_key.swap(0, SeqCst)).filter(|&it| it != SiteKey::NONE)
     }
 
     pub fn set_linked(&self, linked: bool) {

@@ -14,7 +14,7 @@ use cordon_native::identity::Identity;
 use cordon_native::link::{
     self, Armed, Count, Detect, Hello, SIGN_OF_LIFE_EVERY, ToAgent, ToSidecar,
 };
-use cordon_native::{BugName, Edition};
+use cordon_native::{BugName, Edition, SiteKey};
 use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::io::Errno;
@@ -85,6 +85,7 @@ struct Connection {
     /// The agent counts as linked once it has sent a message.
     is_linked: bool,
     told: Option<Armed>,
+    told_slowing_key: Option<SiteKey>,
     /// When the agent was last told that the server is not paused.
     told_alive_at: Option<Instant>,
     /// What the last message counted. An agent that leaves anything unread has not had that.
@@ -345,6 +346,7 @@ impl Shared {
             stream: Arc::new(stream),
             is_linked: false,
             told: None,
+            told_slowing_key: None,
             told_alive_at: None,
             last_counts: Vec::new(),
             reporting: None,
@@ -560,6 +562,11 @@ impl Shared {
         connection.told_alive_at.take_if(|at| at.elapsed() >= SIGN_OF_LIFE_EVERY);
         let owes_sign_of_life = connection.told_alive_at.is_none();
         connection.told_alive_at.get_or_insert_with(Instant::now);
+        if let Some(key) = owes_sign_of_life.then(|| self.mailbox.take_slowing_key())
+            && std::mem::replace(&mut connection.told_slowing_key, key) != key
+        {
+            messages.push(ToAgent::Slowed(key));
+        }
         let (stream, pid) = (connection.stream.clone(), armed.pid);
         drop(state);
 

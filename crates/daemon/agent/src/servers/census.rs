@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use cordon_host::{Census, CensusRow, Harm};
+use cordon_host::{Census, CensusRow, Harm, HarmKind, Stop};
 use cordon_ledger::Time;
+use cordon_native::{BugName, Class, SiteKey, Table};
 
 use crate::clock::wall_clock_us;
 use crate::locks::lock_mutex;
-use crate::servers::{can_get_signatures, can_replay};
+use crate::servers::counts::build_with;
+use crate::servers::{Server, can_get_signatures, can_replay};
 use crate::shared::Agent;
 
 /// A sidecar that is refused tries again many times within this long.
@@ -53,8 +55,40 @@ pub(crate) fn census(agent: &Agent) -> Census {
     }
 }
 
-/// What attacks have lately done to this host's servers.
+/// The signature that has this key. A use after free also comes to cover the other blocks that reach its site.
+fn signature_with(table: &Table, key: SiteKey) -> Option<BugName> {
+    let own = table.enforced().find(|it| it.site == key || it.object == key);
+    own.or_else(|| table.enforced().find(|it| it.class == Class::Freed))
+}
+
+/// A harm for each signature that keeps some of this host's servers checking everywhere.
+fn slowdowns(agent: &Agent) -> impl Iterator<Item = Harm> {
+    let slowed = |server: &Server| {
+        let name = signature_with(&server.outbox.borrow().as_ref()?.0, server.slowing_key?)?;
+        Some((server.group.clone(), server.program, name))
+    };
+    let slowed = Vec::from_iter(lock_mutex(&agent.servers.linked).values().filter_map(slowed));
+    let mut counts = BTreeMap::<_, u32>::new();
+    for (group, program, name) in slowed {
+        let Some(active) = agent.guard.active_build(&group.service) else { continue };
+        let signature = agent.guard.signature_for(active.build, name.id());
+        let place = build_with(agent, (&group, program), name).and_then(|it| it.locate(name.id()));
+        let place = place.map(|it| format!(" in {}", it.function)).unwrap_or_default();
+        let mut bug = signature.short_name() + &place;
+        bug.truncate(bug.floor_char_boundary(Stop::TEXT_BYTES_MAX));
+        *counts.entry((active.build, bug)).or_default() += 1;
+    }
+    counts.into_iter().map(|((service, bug), count)| Harm {
+        service,
+        kind: HarmKind::Slowed,
+        count,
+        function: Some(bug),
+    })
+}
+
+/// What attacks and their signatures have lately done to this host's servers.
 pub(crate) fn harms(agent: &Agent) -> Vec<Harm> {
-    lock_mutex(&agent.servers.stops)
-        .harms_since(wall_clock_us().saturating_sub(Harm::COUNTS_FOR_US))
+    let since_us = wall_clock_us().saturating_sub(Harm::COUNTS_FOR_US);
+    let harms = lock_mutex(&agent.servers.stops).harms_since(since_us);
+    harms.into_iter().chain(slowdowns(agent)).take(Harm::LIST_MAX).collect()
 }

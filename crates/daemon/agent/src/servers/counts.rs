@@ -263,7 +263,7 @@ fn signature_of(agent: &Agent, group: &Group, name: BugName) -> Option<Signature
 }
 
 /// The server's own build if that has the site of `name`, or else the service's newest that has it.
-fn build_with(
+pub(super) fn build_with(
     agent: &Agent,
     (group, program): (&Group, Identity),
     name: BugName,

@@ -114,6 +114,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
         armed: None,
         times: Default::default(),
         is_paused: false,
+        slowing_key: None,
         outbox,
     };
     lock_mutex(&agent.servers.linked).insert(id, server);
@@ -206,6 +207,9 @@ async fn read_from_sidecar(
                 wanted.take().map_or_else(|| asked_for(&mut report), Ok)?.send(bytes).ok();
             }
             ToAgent::Crash(crash) => crashes::record(agent, id, group, crash),
+            ToAgent::Slowed(key) => {
+                lock_mutex(&agent.servers.linked).entry(id).and_modify(|it| it.slowing_key = key);
+            }
             ToAgent::Ended => return Ok(()),
         }
         user.pay_for_message(agent.started.elapsed()).await;

@@ -26,6 +26,7 @@ use std::sync::{Arc, Mutex};
 
 use cordon_ledger::{BuildId, RateLimiter, Time};
 use cordon_native::Edition;
+use cordon_native::SiteKey;
 use cordon_native::identity::Identity;
 use cordon_native::link::{Armed, Detect};
 use serde::Serialize;
@@ -58,6 +59,8 @@ struct Server {
     times: LinkTimes,
     /// Its signs of life have ceased, so it detects nothing.
     is_paused: bool,
+    /// The named site or object for which it checks everywhere.
+    slowing_key: Option<SiteKey>,
     /// The newest table, and whether the server is chosen. A slow sidecar skips older ones.
     outbox: watch::Sender<Option<(Arc<Edition>, bool)>>,
 }

@@ -125,7 +125,10 @@ impl Program {
             let (alert, quiet) = (ending(&alert), ending(&quiet));
             // A quiet process need not notice a fault that its signature does not cover.
             let is_other = |it: BugName| it.site != name.site && it.object != name.object;
-            assert!(alert == quiet || alert.1.is_some_and(is_other), "{case}: {alert:?}, {quiet:?}");
+            assert!(
+                alert == quiet || alert.1.is_some_and(is_other),
+                "{case}: {alert:?}, {quiet:?}"
+            );
         }
         alert
     }

@@ -135,7 +135,10 @@ fn compare(checked: &Path, plain: &Path, case: &Case) -> bool {
     let (outcome, has_ended) = attacked(checked, &[&faults], case);
     let signed = |level| attacked(checked, &[&faults, &format!("RIG_LEVEL={level}")], case);
     let quiet = signed("quiet");
-    assert!((&quiet.0, quiet.1) == (&outcome, has_ended) || quiet == signed("alert"), "quiet: {quiet:?}");
+    assert!(
+        (&quiet.0, quiet.1) == (&outcome, has_ended) || quiet == signed("alert"),
+        "quiet: {quiet:?}"
+    );
     // An attack that was not answered happens wholly or not at all, unless the worker ends as a crash would end it.
     let points = match (has_ended, case.point) {
         (true, point) | (false, point @ AFTER_REPLY) => vec![point.min(3)],

@@ -94,6 +94,8 @@ pub enum HarmKind {
     Crash,
     WorkerEnded,
     RanOn,
+    /// A signature keeps servers checking everywhere. The count is of those servers, and the text names the bug.
+    Slowed,
 }
 
 /// How often a service's servers on one host have met one kind of harm, within [`Harm::COUNTS_FOR_US`].

@@ -36,9 +36,10 @@ pub fn inputs(folder: &str) -> Vec<Vec<u8>> {
     paths.into_iter().map(|path| fs::read(path).unwrap()).collect()
 }
 
-fn succeeds(command: &mut Command) {
+fn succeeds(command: &mut Command) -> std::process::Output {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
+    output
 }
 
 /// A folder with a compiled copy of the service in it.
@@ -89,7 +90,12 @@ impl Fleet {
     }
 
     pub fn operate(&self, command: &str) {
-        succeeds(&mut cordon(self.lab.dir(), &format!("{command} --config fleet/operator.toml")));
+        self.output_of(command);
+    }
+
+    pub fn output_of(&self, command: &str) -> String {
+        let command = format!("{command} --config fleet/operator.toml");
+        String::from_utf8(succeeds(&mut cordon(self.lab.dir(), &command)).stdout).unwrap()
     }
 
     /// The body of the reply, or nothing if the agent is down.

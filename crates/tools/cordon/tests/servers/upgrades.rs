@@ -315,3 +315,50 @@ fn the_signature_of_a_harness_protects_the_server_that_replaces_it() {
     assert!(!greets(&server) && stops(&server, "long-name"));
     server.carries_on();
 }
+
+#[test]
+fn the_status_names_a_signature_that_slows_a_server_until_its_patch_ends_it_for_that_build() {
+    let fleet = Fleet::up();
+    let (mut detector, old) = (fleet.run(0, DETECTOR), fleet.run(1, ORDINARY));
+    outbreak(&fleet, &mut detector, "high-shelf", 1);
+    fleet.wait_until_armed(&old, 1);
+    let slow_after_traffic = |depots: &[&Depot]| {
+        depots.iter().for_each(|it| assert!((0..100).all(|_| it.answers(b"SHELF 1\n"))));
+        let status: Value = fleet.output_of("status --json").parse().unwrap();
+        assert_eq!(status["gaps"].to_string().matches("everywhere").count(), 0);
+        status["slow"].to_string()
+    };
+    eventually(|| slow_after_traffic(&[&old]).contains(": 1 server, on "));
+
+    // The bug's global keeps its name.
+    write_new_version(&fleet, &[FIX_SHELF]);
+    let advice = fleet.output_of("upgrade new");
+    assert!(
+        advice.contains("cordon.patched 1") && advice.contains("shelves in depot.c"),
+        "{advice}"
+    );
+    let mark = r#"__attribute__((annotate("cordon.patched 1")))"#;
+    let source = fs::read_to_string(fleet.lab.dir().join("new/depot.c")).unwrap();
+    let places = advice.split_once(" on ").unwrap().1;
+    let is_named = |line: &str| {
+        let name = line.split(['(', '[']).next().unwrap().rsplit([' ', '*']).next().unwrap();
+        !line.starts_with(' ')
+            && !name.is_empty()
+            && places.split(' ').any(|it| it == name)
+            && line.contains('{')
+    };
+    let marked =
+        |line| if is_named(line) { format!("{mark} {line}\n") } else { format!("{line}\n") };
+    fs::write(fleet.lab.dir().join("new/depot.c"), String::from_iter(source.lines().map(marked)))
+        .unwrap();
+    make(&fleet.lab.dir().join("new"));
+    let report = fleet.output_of("upgrade new");
+    assert!(report.contains("no longer trips") && !report.contains("cordon.patched"), "{report}");
+
+    let new = fleet.run(2, NEW_ORDINARY);
+    fleet.wait_until_armed(&new, 1);
+    assert!(stops(&old, "high-shelf"), "the old build keeps the signature");
+    eventually(|| slow_after_traffic(&[&old, &new]).contains(": 1 server, on "));
+    drop(old);
+    eventually(|| slow_after_traffic(&[&new]) == "[]");
+}

@@ -10,6 +10,9 @@ use serde::Serialize;
 
 use crate::audit::export::{Export, OpenExport};
 use crate::file::Format;
+use crate::output::printable;
+
+const PLACE_BYTES_MAX: usize = 400;
 
 /// What an operator has agreed to, beyond an upgrade that leaves no doubt.
 #[derive(Default, clap::Args)]
@@ -69,6 +72,8 @@ pub(crate) struct Fates {
     observed: Vec<LogIndex>,
     /// The captured exploit no longer trips the bug on the new build. Its signature stays in force.
     pub fixed: Vec<LogIndex>,
+    /// Those of the fixed whose names the new build still has, each with the functions and globals that have them.
+    pub still_armed: BTreeMap<LogIndex, BTreeSet<String>>,
     still_revoked: Vec<LogIndex>,
     /// Another decision about the same bug holds instead.
     overruled: Vec<LogIndex>,
@@ -149,6 +154,15 @@ impl Fates {
         for (index, outcome) in BTreeMap::from_iter(settled.chain(doubtful)) {
             let names = self.renamed.get(index).map(|it| format!(", now as bug {}", it.join(", ")));
             writeln!(f, "  {noun} {index}: {outcome}{}", names.unwrap_or_default())?;
+            if let Some(places) = self.still_armed.get(index) {
+                let places = Vec::from_iter(places.iter().map(|it| printable(it, PLACE_BYTES_MAX)))
+                    .join(" and ");
+                writeln!(
+                    f,
+                    "    Its signature still slows this build's servers. If the bug is wholly fixed, put\n    \
+                     __attribute__((annotate(\"cordon.patched {index}\"))) on {places}, compile and upgrade again."
+                )?;
+            }
         }
         Ok(())
     }

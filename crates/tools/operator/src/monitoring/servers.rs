@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::client::by_host::ByHost;
 use crate::client::session::Session;
 use crate::limits;
-use crate::monitoring::harms::harm_gaps;
+use crate::monitoring::harms::{harm_gaps, slowdowns};
 use crate::output::printable;
 
 const VERSIONS_WITHOUT_HARMS: [&str; 2] = ["0.2.0", "0.3.0"];
@@ -125,6 +125,10 @@ impl FleetCensus {
 
     pub fn harm_gaps(&self, session: &Session) -> Vec<String> {
         harm_gaps(session, &self.2)
+    }
+
+    pub fn slowdowns(&self, session: &Session) -> Vec<String> {
+        slowdowns(session, &self.2)
     }
 
     pub fn disk_gap(&self, session: &Session) -> Option<String> {

@@ -49,6 +49,8 @@ pub struct Status {
     pub protected: bool,
     /// Why services are not fully protected, however healthy the hosts are.
     pub gaps: Vec<String>,
+    /// The signatures that keep busy servers checking everywhere, and so are the first to patch.
+    pub slow: Vec<String>,
     /// The hosts that run a server under a name that no service has.
     pub stray_servers: Vec<HostId>,
     /// By service, the hosts that `operator.toml` says should run its server, and that do not.
@@ -229,6 +231,7 @@ fn survey_fleet(session: &mut Session) -> Status {
             unfinished_upgrades(session.history()),
         ]
         .concat(),
+        slow: census.slowdowns(session),
         services,
         stray_servers: strays,
         absent_servers: shortfall.hosts,
@@ -497,6 +500,7 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.summary())?;
         self.gaps.iter().try_for_each(|gap| writeln!(f, "gap          {gap}"))?;
+        self.slow.iter().try_for_each(|line| writeln!(f, "slow         {line}"))?;
         let entries = if self.height.0 == 1 { "entry" } else { "entries" };
         writeln!(f, "log          {} {entries}, head {}", self.height, &self.head[..16])?;
         if self.stalled {

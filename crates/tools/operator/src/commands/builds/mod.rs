@@ -19,7 +19,7 @@ mod renamed;
 mod retired_tests;
 pub mod standing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -41,11 +41,12 @@ use crate::commands::services::await_modules;
 use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
 use crate::file;
 use conflicts::Conflicts;
-use decisions::is_foreign;
+use decisions::{Decision, Origin, is_foreign};
 use findings::Findings;
 use hold::Hold;
 use observing::Observing;
 use plan::Plan;
+use renamed::places_kept;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}; run `cordon upgrade` again")]
@@ -375,7 +376,16 @@ impl NativeBuild {
     fn plan(&mut self, session: &mut Session, export: Option<&OpenExport>) -> Result<Plan> {
         let decisions = self.findings.of(session, &self.module, export)?;
         let build = newest(session, &self.module.name)?;
-        Ok(Plan::new(session.history(), build, &self.module, decisions))
+        let places = |(it, _): &(Decision, _)| {
+            let bugs = session.chain().services().names_of(it.ruling.signature);
+            let is_in_force = it.origin == Origin::Shared && !it.ruling.is_revoked;
+            is_in_force.then(|| (it.ruling.entry, places_kept(&self.findings.new, bugs)))
+        };
+        let mut places = BTreeMap::from_iter(decisions.iter().filter_map(places));
+        let mut plan = Plan::new(session.history(), build, &self.module, decisions);
+        places.retain(|entry, it| plan.report.own.fixed.contains(entry) && !it.is_empty());
+        plan.report.own.still_armed = places;
+        Ok(plan)
     }
 
     fn id(&self, session: &Session) -> Result<BuildId> {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use cordon_ledger::{BugId, Signature};
-use cordon_native::BugName;
+use cordon_native::{BugName, Site};
 use cordon_sandbox::{Elsewhere, Program};
 
 use crate::client::copies::Copies;
@@ -35,6 +35,20 @@ pub(super) fn may_be_renamed(
         }
     }
     Ok(false)
+}
+
+/// The functions and globals in which a real server's build still has the site or the object of one of `bugs`.
+pub(super) fn places_kept(
+    new: &Program,
+    bugs: impl IntoIterator<Item = BugId>,
+) -> BTreeSet<String> {
+    let keys = bugs.into_iter().filter_map(BugName::from_id).flat_map(|it| [it.site, it.object]);
+    let server = new.native().filter(|_| new.takes_transcripts());
+    let name = |site: Site| match site.variable {
+        Some(global) if site.function.is_empty() => format!("{global} in {}", site.file),
+        _ => format!("{} in {}", site.function, site.file),
+    };
+    keys.filter_map(|key| server?.bundle().sites().get(key)).map(name).collect()
 }
 
 /// Whether `new` lacks the object and the function that `bug` has on `old`, and has a function that `old` lacks.
