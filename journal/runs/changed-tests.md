@@ -1126,3 +1126,11 @@ We did not find which change in between ended the miss, and made none for it. A 
 |---|---|
 | `a_server_that_forks_for_each_client_has_ordinary_forks` expects no rewound trial, where it allowed 16 | Stricter. Awaiting a second reader |
 | `trials_short_of_threads.py` is new. It gives CI back a search whose trials are refused threads | New. Awaiting a second reader |
+
+## The quiet level that keeps its log, awaiting a second reader
+
+| Change | Verdict |
+|---|---|
+| `quiet.rs` tested an option that is gone. Its first attacks must now be undone, where they had only to be stopped. It no longer expects a minute of alert after a stop, or that a file with no gates keeps the whole process alert, and it checks that such a file is still checked. The test of the rule for sites and `finds_bugs_in_c_that_has_gates` went with their option | |
+| Every case of the compiler's tests that has a signature, every scene and every case of the bank now also runs at the quiet level, and must end as it does when alert | |
+| `examples/run first-hit` compares the usual build with one that is always alert, and also fails if more attacks run on | |

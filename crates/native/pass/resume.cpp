@@ -20,6 +20,7 @@
 #include "library.h"
 #include "origins.h"
 #include "undo.h"
+#include "undo_effects.h"
 
 using namespace llvm;
 
@@ -389,8 +390,9 @@ bool mayBringNamedObject(const Instruction &instruction) {
     if (auto *call = dyn_cast<CallBase>(&instruction)) {
         const Function *callee = call->getCalledFunction();
         const bool isLocal = call->onlyReadsMemory() || call->onlyAccessesArgMemory();
-        const bool mayHear = callee && !callee->isDeclaration() && !callee->hasNoSync();
-        return (!isLocal || mayHear) && !call->doesNotReturn() && !call->isMustTailCall();
+        // A function that its author has declared `pure` may still allocate a cache.
+        const bool isKnown = callee && (callee->isDeclaration() ? undo::effectsOf(callee->getName()).has_value() : callee->hasNoSync());
+        return !(isLocal && (isKnown || call->isInlineAsm())) && !call->doesNotReturn() && !call->isMustTailCall();
     }
     if (auto *load = dyn_cast<LoadInst>(&instruction))
         return !load->isSimple() && !isa<AllocaInst>(getUnderlyingObject(load->getPointerOperand()));

@@ -35,7 +35,11 @@ void cordon_levels_reset(void) {
     if (cordon_level == CORDON_LEVEL_QUIET) cordon_set_gates(0, CORDON_GATE_ALERT);
     has_new_names = may_calm;
     waits_left = slow_waits = slowing_key = 0;
-    if (freed_origin && !is_held_long(freed_origin)) freed_origin = 0;
+    /* A detector has marked the blocks that it has freed, whether or not a signature named them then. */
+    static bool was_detector;
+    was_detector |= cordon_mode & WATCHES_EVERYTHING;
+    if (!(cordon_mode & MAY_HOLD_LONG)) freed_origin = 0;
+    else if (was_detector && !freed_origin) freed_origin = HELD_ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT;
     cordon_level = may_calm ? CORDON_LEVEL_ALERT : CORDON_LEVEL_FIXED;
 }
 

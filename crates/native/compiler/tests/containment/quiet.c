@@ -61,6 +61,8 @@ static void from_other_thread(unsigned index) {
     while (!lent) {}
     lent[index] = 6;
 }
+APART __attribute__((pure)) static volatile char *cached(void) { return kept ?: (kept = new_block()); }
+static void after_pure_call(unsigned index) { cached()[index] = 8; }
 static jmp_buf landing;
 APART static void keep_and_jump(void) { kept = new_block(), longjmp(landing, 1); }
 static void after_jump(unsigned index) {
@@ -128,7 +130,7 @@ static void (*const commands[128])(unsigned) = {
     ['k'] = keep,         ['w'] = in_kept_block, ['r'] = from_kept_block, ['d'] = discard,      ['c'] = count,
     ['t'] = start_lender, ['l'] = in_lent_array, ['e'] = end_lender,      ['a'] = arm,          ['z'] = disarm,
     ['x'] = release_twice, ['i'] = arm_and_start_workers, ['n'] = after_call, ['f'] = far_after_call, ['b'] = from_other_thread,
-    ['j'] = after_jump,    ['u'] = count};
+    ['j'] = after_jump,    ['u'] = count,     ['m'] = after_pure_call};
 
 struct request {
     void (*command)(unsigned);

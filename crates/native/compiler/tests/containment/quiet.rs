@@ -79,8 +79,8 @@ fn the_first_attack_on_a_quiet_server_is_undone() {
 }
 
 #[test]
-fn a_running_function_is_checked_once_a_thread_or_a_jump_brings_it_a_named_block() {
-    for attack in ["b 24", "j 24"] {
+fn a_running_function_is_checked_once_a_thread_a_jump_or_a_pure_call_brings_it_a_named_block() {
+    for attack in ["b 24", "j 24", "m 24"] {
         let mut guarded = Guarded::armed(&name_of(&["h 24"]));
         assert!(guarded.becomes_quiet());
         guarded.attack(attack);
