@@ -30,6 +30,15 @@ impl Agent {
         }
     }
 
+    /// Reads all that the sidecar has sent since the last table.
+    pub fn has_heard_of_slowing(&mut self) -> Result<bool> {
+        let mut has_heard = false;
+        while rustix::io::ioctl_fionread(&self.0)? > 0 {
+            has_heard |= matches!(link::parse(&self.read_frame()?)?, ToAgent::Slowed(Some(_)));
+        }
+        Ok(has_heard)
+    }
+
     fn read_frame(&mut self) -> Result<Vec<u8>> {
         let mut length = [0; 4];
         self.0.read_exact(&mut length)?;

@@ -12,9 +12,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::traffic::{self, Client, Expected, Service};
+use crate::server::family;
+use crate::service::Service;
+use crate::traffic::{self, Client, Expected};
 
-const CLIENTS: u64 = 64;
 const THREADS: u64 = 4;
 /// A machine's speed drifts within seconds, so the servers take short turns.
 pub const TURN: Duration = Duration::from_millis(100);
@@ -26,10 +27,15 @@ struct Connection {
 }
 
 impl Connection {
-    async fn open(port: u16) -> Result<Self> {
+    async fn open(service: Service, port: u16) -> Result<Self> {
         let stream = TcpStream::connect(("127.0.0.1", port)).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { stream, requests: Vec::new(), replies: Vec::with_capacity(1 << 16) })
+        let mut own = Self { stream, requests: Vec::new(), replies: Vec::with_capacity(1 << 16) };
+        if let Some(reply) = traffic::greet(service, &mut own.requests) {
+            own.stream.write_all(&own.requests).await?;
+            own.check(&reply).await?;
+        }
+        Ok(own)
     }
 
     async fn ask(
@@ -47,20 +53,12 @@ impl Connection {
         Ok(began.elapsed())
     }
 
-    async fn check(&mut self, Expected { start, end }: &Expected) -> Result<()> {
+    async fn check(&mut self, expected: &Expected) -> Result<()> {
         loop {
-            let blank_line = || self.replies.array_windows().position(|four| four == b"\r\n\r\n");
-            let headers = if start.is_empty() { Some(0) } else { blank_line() };
-            if let Some(reply) = headers.and_then(|bytes| self.replies.get(..bytes + end.len())) {
-                let is_right = reply.starts_with(start) && reply.ends_with(end);
-                ensure!(is_right, "a wrong reply: {}", reply.escape_ascii());
-                self.replies.drain(..reply.len());
+            if let Some(length) = expected.check(&self.replies)? {
+                self.replies.drain(..length);
                 return Ok(());
             }
-            // An error is shorter than the reply that it replaces, so the rest would never come.
-            let first = if start.is_empty() { end } else { *start };
-            let agrees = first.iter().zip(&self.replies).all(|(one, other)| one == other);
-            ensure!(agrees, "a wrong reply: {}", self.replies.escape_ascii());
             ensure!(self.stream.read_buf(&mut self.replies).await? > 0, "a client was dropped");
         }
     }
@@ -86,15 +84,23 @@ impl Load {
         Ok(Self { runtime: runtime()?, server_core })
     }
 
-    pub fn isolate(&self, server: u32) -> Result<()> {
-        Ok(sched_setaffinity(Pid::from_raw(server as i32), &self.server_core)?)
+    pub fn isolate(&self, server: u32) {
+        // A process that has just ended needs no core.
+        for process in family(server).into_iter().filter_map(|it| Pid::from_raw(it as i32)) {
+            sched_setaffinity(Some(process), &self.server_core).ok();
+        }
     }
 
     pub fn fill(&self, service: Service, port: u16) -> Result<()> {
         const BATCH: usize = 100;
+        const TRIES: usize = 500;
+        // A database refuses clients for a moment after it has opened its port.
+        (0..TRIES).find(|_| {
+            self.ask_once(service, port).inspect_err(|_| std::thread::sleep(TURN / 10)).is_ok()
+        });
         self.runtime.block_on(async {
-            let mut connection = Connection::open(port).await?;
-            let mut keys = 0..service.keys();
+            let mut connection = Connection::open(service, port).await?;
+            let mut keys = 0..service.profile().keys;
             while !keys.is_empty() {
                 connection.ask(BATCH, |out| traffic::set(out, keys.next().unwrap_or(0))).await?;
             }
@@ -103,9 +109,10 @@ impl Load {
     }
 
     pub fn ask_once(&self, service: Service, port: u16) -> Result<Duration> {
-        let mut client = Client::new(service, 1 << 32);
-        self.runtime
-            .block_on(async { Connection::open(port).await?.ask(1, |out| client.next(out)).await })
+        let mut client = Client::new(service, rand::random());
+        self.runtime.block_on(async {
+            Connection::open(service, port).await?.ask(1, |out| client.next(out)).await
+        })
     }
 
     /// Gives each port `turns` turns, and returns how long each of its batches of `pipeline` requests took.
@@ -117,12 +124,12 @@ impl Load {
         pipeline: usize,
         turns: usize,
     ) -> Result<Vec<Vec<Duration>>> {
-        let began = Instant::now();
+        let (began, clients) = (Instant::now(), service.profile().clients);
         let client = move |number, ports: Vec<u16>| async move {
             let (mut peers, mut times) = (Vec::new(), Vec::new());
             for port in ports {
-                let client = Client::new(service, seed.wrapping_mul(CLIENTS) + number);
-                peers.push((client, Connection::open(port).await?));
+                let client = Client::new(service, seed.wrapping_mul(clients) + number);
+                peers.push((client, Connection::open(service, port).await?));
             }
             loop {
                 let turn = began.elapsed().div_duration_f64(TURN) as usize;
@@ -135,7 +142,7 @@ impl Load {
             }
         };
         let share = |thread| async move {
-            let numbers = (thread..CLIENTS).step_by(THREADS as usize);
+            let numbers = (thread..clients).step_by(THREADS as usize);
             let start = |number| tokio::spawn(client(number, ports.to_vec()));
             let mut times = Vec::new();
             for task in Vec::from_iter(numbers.map(start)) {

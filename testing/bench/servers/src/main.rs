@@ -1,4 +1,4 @@
-//! Measures what protection costs nginx and Redis. Run `build`, beside this crate's manifest, first.
+//! Measures what protection costs five real servers. Run `build`, beside this crate's manifest, first.
 //!
 //! Each round starts every setup afresh, with another draw of signatures. The servers take turns on one core, and
 //! every reply is checked.
@@ -6,6 +6,7 @@
 mod agent;
 mod load;
 mod server;
+mod service;
 mod signatures;
 mod traffic;
 
@@ -18,8 +19,8 @@ use clap::{Parser, ValueEnum};
 
 use crate::load::Load;
 use crate::server::{Server, Setup};
+use crate::service::Service;
 use crate::signatures::Replayer;
-use crate::traffic::Service;
 
 #[derive(Parser)]
 struct Options {
@@ -40,6 +41,9 @@ struct Options {
     /// The seed of the first round's signatures and traffic
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// How many benign requests to replay and time in each round
+    #[arg(long, default_value_t = 100)]
+    replays: usize,
     #[arg(long, default_value_t = 3.0)]
     seconds: f64,
     /// How many requests each client sends at a time
@@ -52,6 +56,7 @@ struct Sample {
     cpu_us: f64,
     p99_ms: f64,
     memory_mb: f64,
+    was_slowed: bool,
 }
 
 /// One server's measurements.
@@ -85,11 +90,12 @@ fn milliseconds(time: Duration) -> f64 {
 
 impl<'a> Bench<'a> {
     fn new(options: &'a Options, service: Service) -> Result<Self> {
-        let folder = options.work.canonicalize()?.join(service.name());
+        let folder = options.work.canonicalize()?.join(service.profile().name);
         let (replayer, mut rows) = (Replayer::new(&folder, service)?, Vec::new());
-        for &setup in options.setups.iter().filter(|it| **it != Setup::NoHook || service.has_hook())
+        for &setup in
+            options.setups.iter().filter(|it| **it != Setup::NoHook || service.profile().has_hook)
         {
-            let has_rivals = setup.program(service) == service.protected_program();
+            let has_rivals = setup.variant() == "protected";
             let rivals = options.rivals.iter().filter(|_| has_rivals).map(|name| Some(&**name));
             let bugs = match setup {
                 Setup::Planted => Vec::from_iter(replayer.bugs().map(Some)),
@@ -112,10 +118,10 @@ impl<'a> Bench<'a> {
         // Objects that are older than the signatures are laid out differently, so the rounds take turns.
         let starts_armed = has_signatures && seed.is_multiple_of(2);
         let first = if starts_armed { table.clone() } else { self.replayer.empty_table() };
-        let program = row.rival.unwrap_or(setup.program(service));
-        let mut server = Server::start(cordon, &self.folder, service, setup, program, &first)?;
-        load.isolate(server.pid())?;
+        let variant = row.rival.unwrap_or(setup.variant());
+        let mut server = Server::start(cordon, &self.folder, service, setup, variant, &first)?;
         load.fill(service, server.port)?;
+        load.isolate(server.pid());
         if has_signatures && !starts_armed {
             server.arm(&table)?;
         }
@@ -130,15 +136,16 @@ impl<'a> Bench<'a> {
         let turns = (self.options.seconds / load::TURN.as_secs_f64()).ceil() as usize;
 
         load.run(service, &ports, !seed, pipeline, turns.div_ceil(3))?;
-        let before = all.iter().map(|it| server::cpu_us(it.pid())).collect::<Result<Vec<_>>>()?;
+        let before = all.iter().map(|it| server::cpu_us(it.pid())).collect::<Vec<_>>();
         let latencies = load.run(service, &ports, seed, pipeline, turns)?;
         for (at, latencies) in latencies.into_iter().enumerate() {
             let requests = (latencies.len() * pipeline) as f64;
             self.rows[at].samples.push(Sample {
                 per_second: requests / (turns as f64 * load::TURN.as_secs_f64()),
-                cpu_us: (server::cpu_us(all[at].pid())? - before[at]) / requests,
+                cpu_us: (server::cpu_us(all[at].pid()) - before[at]) / requests,
                 p99_ms: quantile(latencies.into_iter().map(milliseconds), 0.99),
-                memory_mb: server::peak_memory_mb(all[at].pid())?,
+                memory_mb: server::peak_memory_mb(all[at].pid()),
+                was_slowed: all[at].was_slowed()?,
             });
         }
         let armed = self.replayer.table(Setup::Signatures, None, seed);
@@ -155,10 +162,10 @@ impl<'a> Bench<'a> {
     }
 
     fn report(&self, table: &mut String) -> Result<()> {
-        let name = self.service.name();
+        let name = self.service.profile().name;
         writeln!(
             table,
-            "{name:32}   req/s  share (range)     CPU us  share (range)     p99 ms  peak MB"
+            "{name:32}   req/s  share (range)     CPU us  share (range)     p99 ms  peak MB  alert"
         )?;
         for Row { setup, rival, bug, samples, arming_ms } in &self.rows {
             let median = |of: fn(&Sample) -> f64| quantile(samples.iter().map(of), 0.5);
@@ -170,7 +177,7 @@ impl<'a> Bench<'a> {
             };
             write!(
                 table,
-                "{:32} {:7.0}  {} {:7.2}  {} {:7.2} {:8.1}",
+                "{:32} {:7.0}  {} {:7.2}  {} {:7.2} {:8.1} {:6}",
                 format!(
                     "{} {}",
                     bug.clone().unwrap_or(format!("{setup:?}")),
@@ -182,6 +189,7 @@ impl<'a> Bench<'a> {
                 share(|it| it.cpu_us.recip()),
                 median(|it| it.p99_ms),
                 quantile(samples.iter().map(|it| it.memory_mb), 1.0),
+                samples.iter().filter(|it| it.was_slowed).count(),
             )?;
             if !arming_ms.is_empty() {
                 let [arming, worst] = [0.5, 1.0].map(|at| quantile(arming_ms.clone(), at));
@@ -189,8 +197,11 @@ impl<'a> Bench<'a> {
             }
             writeln!(table)?;
         }
-        let replays =
-            self.replayer.time_benign_replays(self.options.rounds)?.into_iter().map(milliseconds);
+        let replays = self
+            .replayer
+            .time_benign_replays(self.options.replays * self.options.rounds as usize)?
+            .into_iter()
+            .map(milliseconds);
         let [replay, p99] = [0.5, 0.99].map(|at| quantile(replays.clone(), at));
         Ok(writeln!(table, "warm replay {replay:.1} ms, p99 {p99:.1}")?)
     }
@@ -211,6 +222,9 @@ fn main() -> Result<()> {
         }
         bench.report(&mut table)?;
     }
-    println!("{table}Medians of {} rounds. nginx ships with no hook.", options.rounds);
+    println!(
+        "{table}Medians of {} rounds. `alert` counts those in which a server said that it was not quiet.",
+        options.rounds
+    );
     Ok(())
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cordon_native::{Table, link};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::agent::Agent;
-use crate::traffic::Service;
+use crate::service::Service;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Setup {
@@ -39,17 +40,26 @@ impl Setup {
         self >= Self::Dormant
     }
 
-    pub fn program(self, service: Service) -> &'static str {
+    /// The folder of its variant of the server.
+    pub fn variant(self) -> &'static str {
         match self {
             Self::Plain => "plain",
             Self::Asan => "asan",
             Self::NoHook => "unhooked",
-            _ => service.protected_program(),
+            _ => "protected",
         }
     }
 }
 
-/// A process that is killed when this is dropped.
+/// A process and all its descendants.
+pub fn family(pid: u32) -> Vec<u32> {
+    let children =
+        fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+    let children = children.split_whitespace().filter_map(|it| it.parse().ok());
+    [pid].into_iter().chain(children.flat_map(family)).collect()
+}
+
+/// A process that is killed, with its workers, when this is dropped.
 pub struct Process(pub Child);
 
 impl Process {
@@ -67,7 +77,10 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).ok();
+        for process in family(self.0.id()).into_iter().filter_map(|it| Pid::from_raw(it as i32)) {
+            kill_process(process, Signal::KILL).ok();
+        }
+        self.0.wait().ok();
     }
 }
 
@@ -78,14 +91,21 @@ pub struct Server {
     _scratch: TempDir,
 }
 
-/// Fills `into` with links to the service's files, except that the server will listen on `port`.
+/// Fills `into` with links to the service's files, except that the server will listen on `port`, and has its own `data`.
 fn configure(folder: &Path, into: &Path, service: Service, port: u16) -> Result<()> {
-    for entry in fs::read_dir(folder)? {
+    let (settings, usual_port) = service.profile().settings;
+    let folder = folder.join(settings);
+    for entry in fs::read_dir(&folder)? {
         let name = entry?.file_name();
         let (from, to) = (folder.join(&name), into.join(&name));
         if from.extension().is_some_and(|ending| ending == "conf") {
-            let text = fs::read_to_string(from)?;
-            fs::write(to, text.replace(&service.port().to_string(), &port.to_string()))?;
+            let text = fs::read_to_string(from)?.replace(usual_port, &port.to_string());
+            fs::write(to, text.replace("ROOT", &into.to_string_lossy()))?;
+        } else if name == "data" {
+            ensure!(
+                Command::new("cp").arg("-a").args([from, to]).status()?.success(),
+                "cannot copy the data"
+            );
         } else {
             std::os::unix::fs::symlink(from, to)?;
         }
@@ -99,24 +119,30 @@ impl Server {
         folder: &Path,
         service: Service,
         setup: Setup,
-        program: &str,
+        variant: &str,
         table: &Table,
     ) -> Result<Self> {
         let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
         let connect = || TcpStream::connect(("127.0.0.1", port));
-        let (program, scratch) = (folder.join(program), tempfile::tempdir()?);
-        configure(&folder.join("protected"), scratch.path(), service, port)?;
+        let (profile, scratch) = (service.profile(), tempfile::tempdir()?);
+        configure(folder, scratch.path(), service, port)?;
         let api = scratch.path().join("api");
         let listener = UnixListener::bind(link::socket_path(&api))?;
         listener.set_nonblocking(true)?;
         let is_protected = setup.is_protected();
-        let mut command = Command::new(if is_protected { cordon } else { &program });
+        let mut command = Command::new("unshare");
+        command
+            .args(["--map-user=1000", "--map-group=1000"].iter().filter(|_| profile.refuses_root));
         if is_protected {
             let detect = if setup == Setup::Detector { "always" } else { "never" };
-            command.args(["run", service.name(), "--detect", detect, "--api"]).arg(api);
-            command.arg("--").arg(&program);
+            command
+                .arg(cordon)
+                .args(["run", profile.name, "--detect", detect, "--api"])
+                .arg(api)
+                .arg("--");
         }
-        command.args(service.arguments()).current_dir(&scratch);
+        command.arg(folder.join(variant).join(profile.program));
+        command.args(profile.arguments).current_dir(&scratch);
         let mut process = Process(command.stdin(Stdio::null()).spawn()?);
         let mut agent = None;
         if is_protected {
@@ -130,26 +156,40 @@ impl Server {
         self.process.0.id()
     }
 
+    /// Whether it has said that a signature keeps it checking everywhere.
+    pub fn was_slowed(&mut self) -> Result<bool> {
+        self.agent.as_mut().map_or(Ok(false), Agent::has_heard_of_slowing)
+    }
+
     pub fn arm(&mut self, table: &Table) -> Result<()> {
         self.agent.as_mut().context("the server is not protected")?.send(table)
     }
 }
 
-/// The processor time of all of a process's threads.
-pub fn cpu_us(pid: u32) -> Result<f64> {
+/// The processor time of all of a server's processes and threads, and of the children that have ended.
+pub fn cpu_us(pid: u32) -> f64 {
+    const TICK_US: f64 = 10_000.0;
     let of_thread = |thread: fs::DirEntry| {
         let fields = fs::read_to_string(thread.path().join("schedstat")).ok()?;
-        fields.split(' ').next()?.parse::<f64>().ok()
+        Some(fields.split(' ').next()?.parse::<f64>().ok()? / 1e3)
     };
-    Ok(fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(of_thread).sum::<f64>()
-        / 1e3)
+    let of_process = |pid| {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let of_children = stat.rsplit_once(") ")?.1.split(' ').skip(13).take(2);
+        let ticks: f64 = of_children.filter_map(|it| it.parse::<f64>().ok()).sum();
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+        Some(threads.filter_map(of_thread).sum::<f64>() + ticks * TICK_US)
+    };
+    family(pid).into_iter().filter_map(of_process).sum()
 }
 
-/// The most that a process has had resident, and its page tables.
-pub fn peak_memory_mb(pid: u32) -> Result<f64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let lines =
-        status.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmPTE"));
-    Ok(lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<f64>().ok()).sum::<f64>()
-        / 1024.0)
+/// The most that any living process of a server has had resident, and its page tables.
+pub fn peak_memory_mb(pid: u32) -> f64 {
+    let of_process = |pid| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let lines =
+            status.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmPTE"));
+        lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<f64>().ok()).sum::<f64>()
+    };
+    family(pid).into_iter().map(of_process).fold(0.0, f64::max) / 1024.0
 }

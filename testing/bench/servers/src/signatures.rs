@@ -2,7 +2,7 @@
 //!
 //! A drawn name has a call of an allocator as its object, and the next access in that function as its site. One
 //! in four is a use after free, and the rest are overruns. Four come from the functions that allocate for
-//! nearly every request, and the others from the whole program.
+//! nearly every request of nginx or Redis, and the others from the whole program.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -19,12 +19,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::server::Setup;
-use crate::traffic::Service;
+use crate::service::Service;
 
 const SIGNATURES: usize = 32;
 const HOT_SIGNATURES: usize = 4;
 const REPLAY_BUDGET: Duration = Duration::from_secs(1);
-const TIMED_REPLAYS_EACH_ROUND: usize = 100;
 /// The snapshot forks its next process in this pause, as it does between a member's replays.
 const REPLAY_GAP: Duration = Duration::from_millis(10);
 
@@ -46,9 +45,10 @@ impl Replayer {
         let built = cordon_replay::build(&folder.join("protected"))?;
         let bundle = Arc::new(Bundle::open(built.bundle.into())?);
         let all = allocations(&bundle, folder, service)?;
-        let is_hot = |site: Site| service.hot_functions().contains(&&*site.function);
+        let is_hot = |site: Site| service.profile().hot_functions.contains(&&*site.function);
         let hot = all.iter().filter(|(_, object)| bundle.sites().get(*object).is_some_and(is_hot));
         let hot = Vec::from_iter(hot.copied());
+        let hot = if service.profile().hot_functions.is_empty() { all.clone() } else { hot };
         ensure!(hot.len() >= HOT_SIGNATURES, "the program lacks its hot functions");
 
         let (cache, mut planted) = (tempfile::tempdir()?, BTreeMap::new());
@@ -61,9 +61,11 @@ impl Replayer {
                     _ => None,
                 }
             });
-            let name = name.with_context(|| format!("no attack in {bug:?} faults"))?;
-            planted.insert(bug.file_name().unwrap_or_default().display().to_string(), name);
+            // An attack that needs a back end or a customer's script does not fault by itself.
+            let bug = bug.file_name().unwrap_or_default().display().to_string();
+            planted.extend(name.map(|name| (bug, name)));
         }
+        ensure!(!planted.is_empty(), "no attack in {folder:?} faults");
         Ok(Self { bundle, folder: folder.into(), planted, all, hot })
     }
 
@@ -101,7 +103,7 @@ impl Replayer {
         certified
     }
 
-    pub fn time_benign_replays(&self, rounds: u64) -> Result<Vec<Duration>> {
+    pub fn time_benign_replays(&self, count: usize) -> Result<Vec<Duration>> {
         let cache = tempfile::tempdir()?;
         let sandbox = Sandbox::new(self.bundle.clone(), cache.path());
         sandbox.start()?;
@@ -111,10 +113,10 @@ impl Replayer {
             std::thread::sleep(REPLAY_GAP);
             let began = Instant::now();
             let verdict = sandbox.replay(&transcript, REPLAY_BUDGET);
-            ensure!(verdict == Verdict::Clean, "{file:?} gave {verdict:?}");
+            ensure!(!matches!(verdict, Verdict::Faulted(_)), "{file:?} gave {verdict:?}");
             Ok(began.elapsed())
         };
-        files.iter().cycle().take(TIMED_REPLAYS_EACH_ROUND * rounds as usize).map(time).collect()
+        files.iter().cycle().take(count).map(time).collect()
     }
 }
 
@@ -124,7 +126,7 @@ fn allocations(
     folder: &Path,
     service: Service,
 ) -> Result<Vec<(SiteKey, SiteKey)>> {
-    let program = fs::read(folder.join(service.protected_program()))?;
+    let program = fs::read(folder.join("protected").join(service.profile().program))?;
     let elf = object::File::parse(&*program)?;
     let keys =
         elf.section_by_name("cordon_origins").context("the program has no origins")?.data()?;

@@ -2,81 +2,100 @@
 
 use std::io::Write;
 
+use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
+use crate::service::{KEYS, Service};
+
 const SITES: usize = 300;
-const KEYS: usize = 100_000;
+const POSTGRESQL_IS_READY: &[u8] = b"Z\0\0\0\x05I";
+const FASTCGI_HAS_ENDED: &[u8] = b"\x01\x03\0\x01\0\x08\0\0\0\0\0\0\0\0\0\0";
 
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Service {
-    Nginx,
-    Redis,
+/// A right reply.
+pub enum Expected {
+    Exactly(Vec<u8>),
+    /// Any headers of a success, and then these bytes, which begin with the blank line.
+    Page(Vec<u8>),
+    /// Bytes that hold `part`, and end with `last`.
+    Holding {
+        part: Vec<u8>,
+        last: &'static [u8],
+    },
 }
 
-impl Service {
-    fn pick<T>(self, nginx: T, redis: T) -> T {
-        if self == Self::Nginx { nginx } else { redis }
-    }
-
-    pub fn name(self) -> &'static str {
-        self.pick("nginx", "redis")
-    }
-
-    pub fn port(self) -> u16 {
-        self.pick(8080, 6379)
-    }
-
-    pub fn protected_program(self) -> &'static str {
-        self.pick("protected/nginx", "protected/redis-server")
-    }
-
-    pub fn arguments(self) -> &'static [&'static str] {
-        self.pick(&["-p", ".", "-c", "nginx.conf", "-e", "/dev/null"][..], &["redis.conf"])
-    }
-
-    pub fn has_hook(self) -> bool {
-        self == Self::Redis
-    }
-
-    /// How many keys the server holds before it is measured.
-    pub fn keys(self) -> usize {
-        self.pick(0, KEYS)
-    }
-
-    /// Functions that allocate for most of these requests, or whose blocks most of them use.
-    pub fn hot_functions(self) -> &'static [&'static str] {
-        let nginx: &[&str] = &[
-            "ngx_http_alloc_request",
-            "ngx_http_process_request_headers",
-            "ngx_http_map_uri_to_path",
-            "ngx_http_static_handler",
-            "ngx_http_log_handler",
-            "ngx_create_temp_buf",
-            "ngx_alloc_chain_link",
-        ];
-        let redis: &[&str] = &[
-            "processMultibulkBuffer",
-            "createEmbeddedStringObject",
-            "createObject",
-            "_sdsnewlen",
-            "listAddNodeHead",
-            "dictAddRaw",
-            "createClient",
-        ];
-        self.pick(nginx, redis)
-    }
+fn position(bytes: &[u8], part: &[u8]) -> Option<usize> {
+    bytes.windows(part.len()).position(|it| it == part)
 }
 
-/// A right reply starts and ends with these bytes. Only nginx's headers, which hold the date, lie between.
-pub struct Expected {
-    pub start: &'static [u8],
-    pub end: Vec<u8>,
+impl Expected {
+    /// The length of the reply at the start of `bytes`, once it is whole. An error is often shorter than the reply that it
+    /// replaces, so a wrong start fails at once.
+    pub fn check(&self, bytes: &[u8]) -> Result<Option<usize>> {
+        let agrees = |start: &[u8]| start.iter().zip(bytes).all(|(one, other)| one == other);
+        let (length, is_right) = match self {
+            Self::Exactly(reply) => (Some(reply.len()), agrees(reply)),
+            Self::Page(end) => {
+                let headers = position(bytes, b"\r\n\r\n");
+                let body = headers.and_then(|at| bytes.get(at..at + end.len()));
+                let is_right = agrees(b"HTTP/1.1 200 OK\r\n") && body.is_none_or(|it| it == end);
+                (headers.map(|at| at + end.len()), is_right)
+            }
+            Self::Holding { part, last } => {
+                let length = position(bytes, last).map(|at| at + last.len());
+                (length, length.is_none_or(|it| position(&bytes[..it], part).is_some()))
+            }
+        };
+        ensure!(is_right, "a wrong reply: {}", bytes.escape_ascii());
+        Ok(length.filter(|&it| it <= bytes.len()))
+    }
 }
 
 fn exactly(reply: impl Into<Vec<u8>>) -> Expected {
-    Expected { start: b"", end: reply.into() }
+    Expected::Exactly(reply.into())
+}
+
+/// Appends a message of PostgreSQL's protocol.
+fn message(out: &mut Vec<u8>, kind: &[u8], body: &[u8]) {
+    out.extend([kind, &(body.len() as u32 + 4).to_be_bytes(), body].concat());
+}
+
+/// Appends what a new connection must send first, if it must.
+pub fn greet(service: Service, out: &mut Vec<u8>) -> Option<Expected> {
+    (service == Service::Postgresql).then(|| {
+        message(out, b"", b"\0\x03\0\0user\0owner\0database\0postgres\0\0");
+        Expected::Holding { part: b"R\0\0\0\x08\0\0\0\0".into(), last: POSTGRESQL_IS_READY }
+    })
+}
+
+/// `build` has filled the table.
+fn select(out: &mut Vec<u8>, key: usize) -> Expected {
+    message(out, b"Q", format!("select holder from accounts where number = {key}\0").as_bytes());
+    Expected::Holding { part: format!("<holder {key}>").into(), last: POSTGRESQL_IS_READY }
+}
+
+/// Asks for `settings/php-fpm/page.php` by FastCGI, and keeps the connection.
+fn run_script(out: &mut Vec<u8>, site: usize) -> Expected {
+    let (query, mut parameters) = (format!("site={site}"), Vec::new());
+    let pairs = [
+        ("SCRIPT_FILENAME", "page.php"),
+        ("REQUEST_METHOD", "GET"),
+        ("QUERY_STRING", &query),
+        ("HTTP_USER_AGENT", "Firefox/128.0"),
+    ];
+    for (name, value) in pairs {
+        parameters.extend(
+            [&[name.len() as u8, value.len() as u8], name.as_bytes(), value.as_bytes()].concat(),
+        );
+    }
+    for (kind, body) in [(1, &b"\0\x01\x01\0\0\0\0\0"[..]), (4, &parameters), (4, b""), (5, b"")] {
+        out.extend([&[1, kind, 0, 1, 0, body.len() as u8, 0, 0], body].concat());
+    }
+    Expected::Holding {
+        part: format!("200 products cost 19900 at site {site}.").into(),
+        last: FASTCGI_HAS_ENDED,
+    }
 }
 
 fn command(out: &mut Vec<u8>, words: &[&str]) {
@@ -107,7 +126,9 @@ pub struct Client {
 
 impl Client {
     pub fn new(service: Service, name: u64) -> Self {
-        let busy = Zipf::new(service.pick(SITES, KEYS) as f64, 0.99).expect("both are positive");
+        let choices =
+            if matches!(service, Service::Redis | Service::Postgresql) { KEYS } else { SITES };
+        let busy = Zipf::new(choices as f64, 0.99).expect("both are positive");
         Self { service, rng: StdRng::seed_from_u64(name), busy, name, count: 0 }
     }
 
@@ -115,7 +136,9 @@ impl Client {
     pub fn next(&mut self, out: &mut Vec<u8>) -> Expected {
         let (which, kind) = (self.rng.sample(self.busy) as usize - 1, self.rng.random_range(0..10));
         match self.service {
-            Service::Nginx => self.browse(out, which, kind),
+            Service::Nginx | Service::Haproxy => self.browse(out, which, kind),
+            Service::Postgresql => select(out, which),
+            Service::PhpFpm => run_script(out, which),
             Service::Redis => self.query(out, which, kind),
         }
     }
@@ -140,10 +163,13 @@ impl Client {
         .ok();
         // Pages pass through the filter for includes, and so come in chunks.
         let end = match kind {
+            _ if self.service == Service::Haproxy => {
+                format!("\r\n\r\nsite{site}.example {session}")
+            }
             0..4 => format!("\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len()),
             _ => format!("\r\n\r\n{body}"),
         };
-        Expected { start: b"HTTP/1.1 200 OK\r\n", end: end.into() }
+        Expected::Page(end.into())
     }
 
     fn query(&mut self, out: &mut Vec<u8>, key: usize, kind: u32) -> Expected {
