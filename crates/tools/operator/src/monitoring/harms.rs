@@ -21,7 +21,7 @@ fn current<'a>(
     let all = harms.iter().flat_map(|(&host, all)| all.iter().map(move |it| (host, it)));
     all.filter_map(|(host, harm)| {
         let (name, _) = session.chain().services().iter().find(|it| it.1.active == harm.service)?;
-        Some((host, &name[..], harm))
+        Some((host, name, harm))
     })
 }
 
