@@ -23,7 +23,7 @@ static inline bool is_annex(struct slot slot) { return (*slot_tag(slot) >> CORDO
 /* A stand-in is as well aligned as its block could need to be. */
 static inline size_t stand_in_alignment(const char *block, size_t bytes) {
     const uintptr_t bits = (uintptr_t)block | (bytes % 16 ? 16 : bytes | PAGE_BYTES);
-    return ((bits - 1) & ~bits | (CORDON_GRANULE - 1)) + 1;
+    return (((bits - 1) & ~bits) | (CORDON_GRANULE - 1)) + 1;
 }
 
 /* Turns the thread to the annex of `parent`, and frees the pieces whose memory the pool is handing out as `block`. */
