@@ -64,7 +64,7 @@ fn signature_with(table: &Table, key: SiteKey) -> Option<BugName> {
 /// A harm for each signature that keeps some of this host's servers checking everywhere.
 fn slowdowns(agent: &Agent) -> impl Iterator<Item = Harm> {
     let slowed = |server: &Server| {
-        let name = signature_with(&server.outbox.borrow().as_ref()?.0, server.slowing_key?)?;
+        let name = signature_with(&server.outbox.borrow().as_ref()?.0.table, server.slowing_key?)?;
         Some((server.group.clone(), server.program, name))
     };
     let slowed = Vec::from_iter(lock_mutex(&agent.servers.linked).values().filter_map(slowed));
