@@ -53,7 +53,7 @@ void probe_arm(void) {
 }
 
 static void count_call(void) {
-    if (quiet_calls_left > 0 && !--quiet_calls_left) cordon_levels_rise_and_search();
+    if (quiet_calls_left-- == 1) cordon_levels_rise_and_search();
     if (calls_left <= 0) return;
     if (--calls_left) return;
     cordon_contain_enable(true);
