@@ -1,8 +1,8 @@
 """Compares two builds of a server under the very first attack, which may find it quiet.
 
-One is the usual build, and the other has the options of `--rival`, by which it checks everywhere. Each bug has a fleet of
-its own, and the signatures of one attack on a detector. Each variant then meets a fresh server of each build, which other
-clients have used and go on using.
+One is the usual build, and the other has the options of `--rival`, by which it checks everywhere. Each bug has a fleet
+of its own, and the signatures of one attack on a detector. Each variant then meets a fresh server of each build, which
+other clients have used and go on using.
 """
 import asyncio
 import json
