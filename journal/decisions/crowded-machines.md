@@ -30,10 +30,15 @@ No peer can make a timer late, so a host with a core to spare repairs as fast as
 
 `slow-cores` is `all-at-once` with 83 hosts on a core that loses two thirds of its time, and members in the real-time class.
 
-| | Last host in six outbreaks, ms | Slowest return, ms | Calls unanswered for 10 s |
-|---|---|---|---|
-| No pause | 621, 2,525, 506, 756, 1,190, 492 | 5,619 | 6 |
-| The pause | 597, 526, 653, 1,450, 584, 380 | 2,851 | 0 |
+The two ran in turn, three times. The pause's second and third runs also left out the widest wave, and had the locked program and the larger socket that are described below.
+
+| Three runs | Last host in the worst of six outbreaks, ms | Slowest return, ms | Calls unanswered for 10 s | Promises broken |
+|---|---|---|---|---|
+| No pause | 2,525, 1,122, 4,630 | 5,619, 1,730, 7,855 | 6, 6, 7 | 4, 3, 4 |
+| The pause | 1,450, 675, 1,264 | 2,851, 1,708, 1,904 | 0, 0, 0 | 0, 0, 1 |
+
+That one breach was a guard that was too busy to check a variant. Checks run at a niceness of 0, and so get almost nothing while engines fill their core.
+The runs gave members the real-time class by a trial switch, since a fleet this small does not get it.
 
 In the first run that core was never idle. Engines took 52% of what the thief left, sandboxes and their threads 32%, the API 6% and the store 1%.
 
@@ -45,6 +50,9 @@ Each host also kept two bytes for every other, and ranked the whole fleet into a
 - The code cache now has a *summary* beside the roster, with the records' hash and a byte for each host. It is shared and trusted as the copy is.
 - The lab makes both, waits until they have settled, and offers them to its hosts.
 - A draw keeps only each datacenter's best 42.
+
+In a fleet of 100,000 a host of a debug build now reads 1 MB as it starts, and uses 14 to 27 ms in its first three seconds. At 500,000 the draw adds about 4 ms. A running host and its warm sandbox take about 3 MB and six process ids.
+Our first version put the summary beside the copy, where the two overwrote each other's offer, and hosts still read up to 234 MB. Only a count of bytes read showed that.
 
 Every machine still derives every host's keys, which takes 6 s on eight cores. Passing them round would put 14 GB through place 0.
 
@@ -68,9 +76,16 @@ The test machines' kernels also reclaim cold pages of files. A real agent locks 
 `all-at-once` dropped about 4,300 datagrams for each member and outbreak. That matches its first burst of 9,000, less the 3,600 that a socket held, so the steady rate was never the cause.
 A member's main socket now holds 14,000. Sorting senders in the kernel would not help, since each burst comes from hosts that were honest until then.
 
+Seven members on four cores got a burst of 15,000 candidates each. Their sockets dropped 78,889 datagrams before, and 6,182 after. **It made them no faster:** they dropped the rest as stale, and confirmed in 1.1 to 2.8 s before and 1.2 to 3.3 s after. Those members were short of cores.
+
 ## What the mass return costs
 
 166 hosts with 10,000 signatures, started at one instant on two cores, were all ready after 3.2 and 3.7 s, and had used 33 ms each. The profile is flat: no function has over 5% of the hosts' time.
 Warming sandboxes takes 17% and the arming table 5%, both after the host is ready. Nothing was changed for this.
+
+The backlog of `power-cut-full-log` took 260 s among 40,000 hosts, so its waves now overlap. With 80 hosts on four cores it still logs only 34 entries a second, and we have not shown that it is quicker at any size.
+A log that the lab writes itself would be, but needs its evidence too, or the audit fails.
+
+`goodput.py` could not be timed on that machine. Both 694dc24a and the new code ran out of time at 15 bugs a second.
 
 In a fleet of up to 16 hosts for each seat, finding the spare evidence replicas ranks every host for every signature. With 200 hosts and 10,000 signatures that was over half of a start. It is still so.
