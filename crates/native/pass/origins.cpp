@@ -92,6 +92,25 @@ bool fillsIn(Function &function, CallBase &call) {
     });
 }
 
+// Whether the function is named like an allocator, takes a size, returns a pointer that it has found in memory, and leaves
+// another there. A wrapper of `malloc` does not do the last two.
+bool looksLikePool(Function &function) {
+    const std::string name = StringRef(sourceName(function.getName())).lower();
+    auto has = [&](StringRef part) { return StringRef(name).contains(part); };
+    if (!(has("alloc") || has("pool") || has("arena")) || has("realloc") || StringRef(name).starts_with("std::")) return false;
+    if (!function.getReturnType()->isPointerTy() || none_of(make_pointer_range(function.args()), isSize)) return false;
+    auto usesSharedPointer = [](const Value *value) {
+        const Value *place = getLoadStorePointerOperand(value);
+        return place && !isa<AllocaInst>(place) && getLoadStoreType(const_cast<Value *>(value))->isPointerTy();
+    };
+    bool returnsOne = false, storesOne = false;
+    for (Instruction &instruction : instructions(function)) {
+        if (isa<ReturnInst>(instruction)) returnsOne |= any_of(sourcesOf(instruction.getOperand(0)), usesSharedPointer);
+        storesOne |= isa<StoreInst>(instruction) && usesSharedPointer(&instruction);
+    }
+    return returnsOne && storesOne;
+}
+
 // The optimiser would turn some blocks into global variables, and so rename them. It leaves an annotated one alone.
 void keepOnHeap(CallBase &call) {
     if (!call.getType()->isPointerTy() || call.isMustTailCall()) return;
@@ -119,6 +138,9 @@ public:
 
     std::vector<uint64_t> run() {
         findListed();
+        for (Function &function : module) {
+            if (looksLikePool(function)) sites.publishAllocator("?" + sourceName(function.getName()));
+        }
         SmallVector<Function *> functions(make_pointer_range(module));
         for (Function *function : functions) {
             if (!function->isDeclaration() && !function->hasFnAttribute(Attribute::Naked)) forwardedCalls(*function);

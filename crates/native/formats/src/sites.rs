@@ -6,7 +6,7 @@
 //! |---|---|
 //! | The version, which is 1; the counts of sites and of allocators; the length of the texts | 4 each |
 //! | For each site: its key; its function, file and variable; its line | 8; 4 each; 4 |
-//! | For each allocator: its name | 4 |
+//! | For each allocator: its name, one of its settings, or `?` and the name of a suspected one | 4 |
 //! | The texts, each ending in a zero byte. A name above is an offset into them | |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -123,6 +123,11 @@ impl Sites {
     /// Whether the function of this name was compiled as one of `service.toml`'s `allocators`.
     pub fn has_allocator(&self, function: &str) -> bool {
         self.allocators.contains(function)
+    }
+
+    /// The functions that look like the allocators of a pool, whether or not they are listed.
+    pub fn suspected_allocators(&self) -> impl Iterator<Item = &str> {
+        self.allocators.iter().filter_map(|it| it.strip_prefix('?'))
     }
 
     /// Whether some file was compiled with other settings for that allocator. Version 0.2.0 recorded none.

@@ -37,10 +37,35 @@ fn an_allocator_that_does_not_fit_its_declaration_is_refused() {
         ("function = 'pool_alloc', size = 1", "pool_alloc"),
         ("function = 'pool_alloc', size = 0", "must count arguments from 1"),
         ("function = 'first', size = 2", "first"),
+        ("function = 'first', frees = 2", "first"),
+        ("function = 'first', takes = 0", "must count arguments from 1"),
+        ("function = 'pool_alloc'", "needs `size`, `bytes`, `frees` or `takes`"),
+        ("function = 'pool_alloc', size = 2, bytes = 8", "both `size` and `bytes`"),
     ] {
         let dir = common::folder(include_str!("cases/pools.c"), &[]);
         common::configure(dir.path(), &format!("allocators = [{{ {allocator} }}]"));
         let refusal = cordon_sandbox::build(dir.path()).unwrap_err().to_string();
         assert!(refusal.contains(advice), "{refusal}");
     }
+}
+
+#[test]
+fn a_build_names_an_unlisted_allocator_but_no_wrapper_of_malloc() {
+    let (_, warnings) = common::load_server(
+        r#"
+        #include <netinet/in.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        static char *next, *last;
+        void *carve_alloc(size_t bytes) { char *block = next; return next += bytes, block; }
+        void *checked_alloc(size_t bytes) { void *block = malloc(bytes); return last = block, block; }
+        int main(void) {
+            int listener = socket(AF_INET, SOCK_STREAM, 0);
+            bind(listener, (void *)&(struct sockaddr_in){AF_INET, htons(7000)}, sizeof(struct sockaddr_in));
+            listen(listener, 1);
+            for (int client; (client = accept(listener, 0, 0)) >= 0; close(client))
+                while (read(client, &(char){0}, 1) > 0) {}
+        }"#,
+    );
+    assert!(warnings.contains("its own allocator (carve_alloc)"), "{warnings}");
 }

@@ -38,12 +38,12 @@ pub struct Built {
 pub fn build(dir: &Path) -> Result<Built, Error> {
     let config = Config::read(&dir.join("service.toml"))?;
     let folder = dir.canonicalize().map_err(Error::file(dir))?;
-    let (mut bundle, inputs) = match config.is_harness() {
-        true => pack::pack_harness(&folder, &config)?,
-        false => (pack::pack_server(&folder, &config)?, Vec::new()),
+    let (mut bundle, inputs, unlisted) = match config.is_harness() {
+        true => pack::pack_harness(&folder, &config).map(|(it, inputs)| (it, inputs, None))?,
+        false => pack::pack_server(&folder, &config).map(|(it, warning)| (it, vec![], warning))?,
     };
     let mut warnings = trial::run(&mut bundle, &folder, &config)?;
-    warnings.extend(config.warnings());
+    warnings.extend(config.warnings().chain(unlisted));
     let bundle = bundle.encode()?;
     if bundle.len() > BUNDLE_BYTES_MAX {
         return Err(Error::service(dir, "its bundle would be over 256 MB"));

@@ -47,7 +47,8 @@ pub fn is_made_up(path: &str) -> bool {
     SYSTEM_FILES.iter().chain(&KERNEL_FILES).any(|it| it.0 == path)
 }
 
-pub fn pack_server(folder: &Path, config: &Config) -> Result<Bundle, Error> {
+/// Also returns any warning of an allocator that is not listed.
+pub fn pack_server(folder: &Path, config: &Config) -> Result<(Bundle, Option<String>), Error> {
     pack(Tree::gather(folder, config)?, folder, config, &Declared::all(folder, config)?)
 }
 
@@ -58,7 +59,8 @@ pub fn pack_harness(folder: &Path, config: &Config) -> Result<(Bundle, Vec<PathB
     let mut inputs = harness::compile(folder, config, &program)?;
     inputs.extend(config.files.values().chain(&config.compile_commands).map(PathBuf::from));
     inputs.insert("service.toml".into());
-    let mut bundle = pack(tree, folder, config, &[Declared::harness(HARNESS.into(), program)])?;
+    let (mut bundle, _) =
+        pack(tree, folder, config, &[Declared::harness(HARNESS.into(), program)])?;
     bundle.manifest.launch.command = vec![config.name.clone()];
     bundle.manifest.harness = Some(harness::settings(config)?);
     Ok((bundle, Vec::from_iter(inputs)))
@@ -70,7 +72,7 @@ fn pack(
     folder: &Path,
     config: &Config,
     declared: &[Declared],
-) -> Result<Bundle, Error> {
+) -> Result<(Bundle, Option<String>), Error> {
     let (mut sites, mut identities, mut programs) = (Sites::default(), Vec::new(), Vec::new());
     let mut needs = Vec::new();
     for it @ Declared { path, source, .. } in declared {
@@ -96,6 +98,7 @@ fn pack(
         sites.merge(read_sites(library, bytes)?.unwrap_or_default());
     }
     check_allocators(folder, config, &sites)?;
+    let warning = unlisted_allocators(config, &sites);
 
     let made_up = |bytes| Packed { source: PathBuf::new(), bytes };
     let mut entries = BTreeMap::from(SYSTEM_FOLDERS.map(|path| (path.to_string(), made_up(None))));
@@ -157,12 +160,13 @@ fn pack(
         additions: Additions { programs, customer_files },
         chosen: 0,
     };
-    Ok(Bundle {
+    let bundle = Bundle {
         manifest,
         sites: SiteTable::new(&sites),
         benign: Default::default(),
         contents: Contents::InMemory(contents.into()),
-    })
+    };
+    Ok((bundle, warning))
 }
 
 fn read_sites(source: &Path, bytes: &[u8]) -> Result<Option<Sites>, Error> {
@@ -204,6 +208,17 @@ fn check_allocators(folder: &Path, config: &Config, sites: &Sites) -> Result<(),
         )),
         None => Ok(()),
     }
+}
+
+/// A warning for the owner of a server who has listed no allocator. A listed one has helpers that look the same.
+fn unlisted_allocators(config: &Config, sites: &Sites) -> Option<String> {
+    let suspects = Vec::from_iter(sites.suspected_allocators().take(5)).join(", ");
+    (config.allocators.is_empty() && !suspects.is_empty()).then(|| {
+        format!(
+            "the server seems to have its own allocator ({suspects}), and faults between its blocks go unseen. \
+             To check them, list the functions through which the server calls it in `allocators`"
+        )
+    })
 }
 
 /// Adds what the program needs, and what any module among its files needs.
