@@ -128,7 +128,7 @@ def memory_mb(pid: int) -> int:
 
 def settle(pid: int) -> None:
     """Waits until the agent has started no sandbox for a while."""
-    end = time.monotonic() + 240
+    end = time.monotonic() + 60
     while time.monotonic() < end:
         with suppress(OSError):
             before = family(pid)
