@@ -78,6 +78,8 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         watchdog.iter_mut().for_each(Watchdog::on_turn);
         false
     });
+    // Every file is looked at again, since one may have been deleted.
+    agent.servers.review();
     if let Err(error) = servers::tables::save(&agent) {
         tracing::warn!(%error, "cannot save the tables before stopping");
     }

@@ -6,10 +6,12 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
+use cordon_ledger::LogIndex;
 use cordon_native::link::{tables_path, unsaved_path};
 use cordon_native::{Edition, Table};
 
 use crate::clock::wall_clock_us;
+use crate::guard::Guard;
 use crate::locks::lock_mutex;
 
 pub(super) struct Copies {
@@ -18,18 +20,43 @@ pub(super) struct Copies {
     /// The tables that lift or block more than those do.
     pub unsaved: Folder,
     serial: AtomicU64,
+    reviews: AtomicU64,
     /// Held while a table for either file is made, so that the one with the higher number knows no less.
     making: Mutex<()>,
 }
 
-pub(super) struct Folder(Mutex<BTreeMap<String, Arc<Edition>>>);
+pub(super) struct Folder {
+    editions: Mutex<BTreeMap<String, Arc<Edition>>>,
+    /// When each service's file was last found to be right.
+    checked: Mutex<BTreeMap<String, Version>>,
+}
+
+/// A service's table stays the same while this does. So a signature costs no work for a fleet's other services.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Version {
+    reviews: u64,
+    signatures: Option<(LogIndex, usize)>,
+    saved_serial: Option<u64>,
+}
 
 impl Copies {
     pub fn load(api: &Path) -> Self {
         let [saved, unsaved] = [tables_path(api), unsaved_path(api)].map(|it| read(&it));
         let serial = saved.values().chain(unsaved.values()).map(|it| it.serial).max().unwrap_or(0);
-        let [saved, unsaved] = [saved, unsaved].map(|it| Folder(it.into()));
-        Self { saved, unsaved, serial: serial.into(), making: Mutex::default() }
+        let [saved, unsaved] =
+            [saved, unsaved].map(|it| Folder { editions: it.into(), checked: Mutex::default() });
+        Self { saved, unsaved, serial: serial.into(), reviews: 0.into(), making: Mutex::default() }
+    }
+
+    pub fn on_review(&self) {
+        self.reviews.fetch_add(1, SeqCst);
+    }
+
+    /// Call this before making the table that it is to stand for.
+    pub fn version(&self, guard: &Guard, service: &str) -> Version {
+        let (reviews, saved_serial) =
+            (self.reviews.load(SeqCst), self.saved.get(service).map(|it| it.serial));
+        Version { reviews, signatures: guard.signatures_version(service), saved_serial }
     }
 
     /// The date keeps the order if the files have been lost, and the files keep it if the clock has been set back.
@@ -52,20 +79,28 @@ impl Copies {
 }
 
 impl Folder {
+    pub fn is_checked(&self, service: &str, version: Version) -> bool {
+        lock_mutex(&self.checked).get(service) == Some(&version)
+    }
+
+    pub fn set_checked(&self, service: &str, version: Version) {
+        lock_mutex(&self.checked).insert(service.into(), version);
+    }
+
     pub fn get(&self, service: &str) -> Option<Arc<Edition>> {
-        lock_mutex(&self.0).get(service).cloned()
+        lock_mutex(&self.editions).get(service).cloned()
     }
 
     pub fn set(&self, service: String, edition: Arc<Edition>) {
-        lock_mutex(&self.0).insert(service, edition);
+        lock_mutex(&self.editions).insert(service, edition);
     }
 
     pub fn remove(&self, service: &str) {
-        lock_mutex(&self.0).remove(service);
+        lock_mutex(&self.editions).remove(service);
     }
 
     pub fn services(&self) -> Vec<String> {
-        lock_mutex(&self.0).keys().cloned().collect()
+        lock_mutex(&self.editions).keys().cloned().collect()
     }
 }
 

@@ -176,6 +176,7 @@ impl Servers {
 
     /// Call this after a command, a lift or an override, and when a module is loaded, the host's standing changes, or an election has a new result.
     pub fn review(&self) {
+        self.copies.on_review();
         self.changed.send_modify(|_| {});
     }
 

@@ -212,8 +212,10 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
 /// Returns once a server has been linked, or some table's file lacks anything but new signatures.
 async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
-        let saved = agent.servers.copies.saved.get(service);
-        !awaits_log(agent, service)
+        let copies = &agent.servers.copies;
+        let saved = copies.saved.get(service);
+        !copies.saved.is_checked(service, copies.version(&agent.guard, service))
+            && !awaits_log(agent, service)
             && saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved.table))
     };
     let mut reviews = agent.servers.changed.subscribe();
@@ -256,11 +258,16 @@ pub(crate) fn save(agent: &Agent) -> io::Result<()> {
 
 fn save_one(agent: &Agent, service: String) -> io::Result<()> {
     let copies = &agent.servers.copies;
+    let version = copies.version(&agent.guard, &service);
+    if copies.saved.is_checked(&service, version) {
+        return Ok(());
+    }
     let edition = copies.issue(|| current(agent, &service, None));
     let (saved, table) = (copies.saved.get(&service), &edition.table);
     let folder = tables_path(&agent.config.api);
     let file = folder.join(&service);
     if saved.as_ref().is_some_and(|it| it.table == *table) && file.exists() {
+        copies.saved.set_checked(&service, version);
         return Ok(());
     }
     let written = write(&folder, &service, &edition, true);

@@ -41,6 +41,10 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
 
 fn note(agent: &Agent, service: String) -> io::Result<()> {
     let copies = &agent.servers.copies;
+    let version = copies.version(&agent.guard, &service);
+    if copies.unsaved.is_checked(&service, version) {
+        return Ok(());
+    }
     let edition = copies.issue(|| tables::current(agent, &service, None));
     let (saved, noted) = (copies.saved.get(&service), copies.unsaved.get(&service));
     let (folder, table) = (unsaved_path(&agent.config.api), &edition.table);
@@ -50,11 +54,12 @@ fn note(agent: &Agent, service: String) -> io::Result<()> {
     if let Some(saved) = behind {
         if noted.is_none_or(|it| it.table != *table || it.serial < saved.serial) {
             tables::write(&folder, &service, &edition, false)?;
-            copies.unsaved.set(service, edition);
+            copies.unsaved.set(service.clone(), edition);
         }
     } else if noted.is_some() {
         copies.unsaved.remove(&service);
-        fs::remove_file(folder.join(service))?;
+        fs::remove_file(folder.join(&service))?;
     }
+    copies.unsaved.set_checked(&service, version);
     Ok(())
 }
