@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use cordon_fixtures::depot;
+use cordon_ledger::WitnessShare;
 use rand::Rng;
 use rayon::prelude::*;
 
@@ -30,18 +31,25 @@ pub fn make(scenario: &Scenario, scratch: &Path, name: &str, version: u64) -> Re
     let mut settings: toml::Table = fs::read_to_string(original.join("service.toml"))?.parse()?;
     settings.extend(toml::toml! { name = name  files = { "/ballast" = ".ballast" } });
     fs::write(folder.join("service.toml"), settings.to_string())?;
-    let mut ballast = vec![0; (scenario.copies.ballast_mb as usize) << 20];
+    let mut ballast = vec![0; ((scenario.copies.ballast_mb as usize) << 20).max(16)];
     scenario.rng(name, version).fill_bytes(&mut ballast);
     fs::write(folder.join(".ballast"), ballast)?;
     Ok(folder)
 }
 
-/// In a small fleet every host fetches every build, and these hosts all share one disk.
+/// Each build has dozens of holders, and these hosts all share one disk.
 pub fn check_room(scenario: &Scenario, inputs: &Inputs, layout: &Layout) -> Result<()> {
     let Some(first) = scenario.copies.names.first() else { return Ok(()) };
     let deploys = scenario.steps.iter().filter(|it| matches!(it.action, Action::Deploy(_))).count();
-    let builds = (scenario.copies.names.len() + deploys) * layout.local().len();
-    let needed_mb = (builds as u64 * fs::metadata(&inputs.0[first].built.path)?.len()) >> 20;
+    let (builds, bytes) =
+        (scenario.copies.names.len() + deploys, fs::metadata(&inputs.0[first].built.path)?.len());
+    let (hosts, reports) = (scenario.hosts as usize, scenario.committee as usize / 3 + 1);
+    let share =
+        WitnessShare::new((scenario.copies.witnessed_mb, builds as u64 * bytes), reports, hosts);
+    let users = scenario.count(scenario.servers) + scenario.count(scenario.detectors);
+    let held = (share.fraction() + users as f64 / hosts as f64) * (builds * hosts) as f64;
+    let copies = (held as usize + deploys * scenario.count(scenario.eligible)).min(builds * hosts);
+    let needed_mb = ((copies * layout.local().len() / hosts) as u64 * bytes) >> 20;
     let disk = nix::sys::statvfs::statvfs(&layout.dir)?;
     let free_mb = (disk.blocks_available() * disk.fragment_size()) >> 20;
     ensure!(

@@ -33,6 +33,18 @@ impl Witnesses {
 }
 
 impl WitnessShare {
+    /// The share where builds take this many `bytes` together, and a candidate needs this many `reports`.
+    pub fn new((budget_mb, bytes): (Option<u32>, u64), reports: usize, hosts: usize) -> Self {
+        let part = |some: u64, all: u64| (u128::from(some) << 64) / u128::from(all.max(1));
+        let needed = WITNESSES_MIN + WITNESSES_PER_REPORT * reports as u64;
+        let budget = budget_mb.map_or(WITNESSED_BYTES, |it| u64::from(it) << 20);
+        Self(part(budget, bytes).max(part(needed, hosts as u64)).try_into().unwrap_or(u64::MAX))
+    }
+
+    pub fn fraction(self) -> f64 {
+        self.0 as f64 / u64::MAX as f64
+    }
+
     pub fn of(self, chain: &Chain, service: &str) -> Witnesses {
         if self == Witnesses::EVERY_HOST.share {
             return Witnesses::EVERY_HOST;
@@ -46,13 +58,10 @@ impl WitnessShare {
 
 impl Chain {
     pub fn witness_share(&self) -> WitnessShare {
-        let part = |some: u64, all: u64| (u128::from(some) << 64) / u128::from(all.max(1));
         let bytes = self.services().live().map(|it| u64::from(it.1.module.bytes)).sum();
-        let needed = WITNESSES_MIN + WITNESSES_PER_REPORT * self.committee().weak_quorum() as u64;
-        let budget =
-            self.fleet().roster().witnessed_mb.map_or(WITNESSED_BYTES, |it| u64::from(it) << 20);
-        let share = part(budget, bytes).max(part(needed, self.fleet().count() as u64));
-        WitnessShare(share.try_into().unwrap_or(u64::MAX))
+        let (budget_mb, reports) =
+            (self.fleet().roster().witnessed_mb, self.committee().weak_quorum());
+        WitnessShare::new((budget_mb, bytes), reports, self.fleet().count())
     }
 
     /// The witnesses of the build's service.
