@@ -95,12 +95,35 @@ These are single runs of a debug build on a machine that other work kept overloa
 
 With three builds for each of its five services, such a host would hold 26, or 1.9 GB. That is reasoned.
 
+## Live builds that a host no longer needs
+
+A host unloads a live build an hour after its last need of it, fetches its head again, and deletes the file as it does a retired one. That made it matter that a host forgot its services at a restart, since a caller who comes once a day would have found its build gone. So `data/used` lists them, each for ten days after its last use.
+
+The witnesses' budget is `witnessed_builds_mb` in `agent.toml`. In the log it would be the same everywhere, but would take a new kind of entry. Nothing but speed rests on it, and a host with a smaller budget holds a subset of what a larger one would.
+
+## With 600 builds
+
+`testing/bench/load/many_builds.py WORK --other 1,20,64` ran twice, with a debug build, on two cores of an overloaded machine, with its files in memory.
+**We scaled down** all but the new host's own 15 builds: the other 585 had 2.2 MB and 20 ms of start-up, with the full 64 MB of heap. Each was a service of its own. The fleet had one seat, four running founders and 100 hosts that were only enrolled, so that the new host was a witness of about as many bytes as in a real fleet.
+
+| | Target | First run | Second run |
+|---|---|---|---|
+| A host that runs five services: memory | 500 MB | 470 MB | 543 MB, while it still started sandboxes |
+| Its disk | 2 GB | 1,927 MB, for 133 builds | 2,027 MB, for 147 |
+| A member's memory | 8 GB | 7,239 MB | 7,215 MB |
+| A new host's five servers are armed | 2 s | 0.51 to 0.68 s | 0.49 to 0.84 s |
+| It is ready, with its whole share and 600 heads | | 47 s | 37 s |
+| A restarted member is ready | 3 s | 3.0, 2.1, 2.1 s | 3.3, 2.1, 2.3 s |
+| An outbreak in one of the large services, to the last host | 2 s | 0.10 to 0.67 s | 0.41 to 0.65 s |
+| Twenty at once | 2 s | **4.5 s** | **6.2 s** |
+
+Twenty outbreaks took 8 s of processor time, all on those two cores. Half was in the sandboxes, which were mostly cold.
+A profile found three costs that grew with the number of builds, and that are now gone. Each turn of the engine looked through all builds, which was most of its time, and only the second run lacks that. Each replay for a guard copied a map of all services, and each signature had a host make every service's table several times. Those two were mended afterwards.
+
+A neighbouring server kept 55% and 35% of its speed in the 3 s after a restart of an ordinary host and of a member, with 30 builds of 0.5 s. Other work changed its speed about as much, so the target of 90% is not shown.
+
 ## What is left
 
-- **Transfers are far from the link's speed, and QUIC was not tried.** The new host got 58 MB/s from a dozen peers. Four members took 20 s to get 60 MB from an operator and each other, and received up to 1.9 copies. Enrolling 200 MB among eight hosts took 96 s, with its packing. By reading, the first limit is not the transport: a host serves each member at 4 MB/s and all others at 16 MB/s together, and drops what is asked beyond that. A download also keeps only 1 MB in flight. QUIC would need an account of its own, and a thread other than the engine's.
-- **Sandboxes end with their agent,** so an attack just after a detector's restart still waits for one start-up.
-
-- A host forgets which services it uses when its agent restarts. It loads what its disk has, and fetches newer builds at the first use.
-- A live build that a host no longer needs stays on its disk until it is retired.
-- A build is in memory until it is whole, and no file is shared between builds.
-- **A server's table is still merged in several ways.** The plan was to let the note beside the socket replace the saved table. But the two files are written by different threads, to disks that may fail by themselves, so either may be the newer. Their cautious merge makes a stale note harmless, where a note that replaced the table could bring back a revoked signature. One rule needs a serial number in both files and on the sidecar's link.
+- **Sandboxes end with their agent,** so an attack just after a detector's restart waits for one start-up. A sandbox ends when its channel closes, and nothing traces it. So a stopping agent could fork a process that holds the channels for ten seconds, and hands them to the next. But the unit would need `KillMode=process`, and a snapshot's twenty fields would become a format. We did not build it.
+- **A file that builds share is [moved once](moving-builds.md#moving-a-file-once), but stored with each.** Linking the unpacked copies would change each one's time of change at every deploy, and a replay could see the count of links. Sharing the packed pieces needs a new format for the data folder, which 0.3.0 could not go back to.
+- **A nominee has every live build before it accepts,** or is replaced after 2 s, and a rotation that runs out of nominees is reported as stalled. It does not wait to be warm, since a member's budget holds only a sixth of 600 builds.

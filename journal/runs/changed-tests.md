@@ -1134,3 +1134,9 @@ We did not find which change in between ended the miss, and made none for it. A 
 | `quiet.rs` tested an option that is gone. Its first attacks must now be undone, where they had only to be stopped. It no longer expects a minute of alert after a stop, or that a file with no gates keeps the whole process alert, and it checks that such a file is still checked. The test of the rule for sites and `finds_bugs_in_c_that_has_gates` went with their option | |
 | Every case of the compiler's tests that has a signature, every scene and every case of the bank now also runs at the quiet level, and must end as it does when alert | |
 | `examples/run first-hit` compares the usual build with one that is always alert, and also fails if more attacks run on | |
+
+## The scenario of many builds
+
+| Change | Verdict |
+|---|---|
+| `many-builds.toml` has 160 hosts and 100 builds of 1.2 MB, for 48 and 24 of 2 MB, and a budget under which a host holds only a share. The lab's check for room counts only each build's holders | Awaiting a second reader |
