@@ -31,8 +31,9 @@ A host passes a build on while it arrives. A stream that brings under 4 MB/s is 
 | 11 | 20 | 20 | 100 | | 4.7 | 6.0, 83 | 5.0, 87 | 5.1, 95 | 5.0, 8 |
 | 41 | 1,000 | 80 | 20 | 1% | 0.4 | 4.9, 0.1 | Over 40 | 2.6, 0.1 | 2.4, 3 |
 | 101 | 1,000 | 80 | 20 | | 0.9 | 10.2, 0.2 | 2.6, 8 | 3.1, 7 | 4.8, 0.5 |
+| 41 | 100 | 20 | 2 | | 3.5 | Over 40 | 13.8, 0.4 | 4.8, 2 | 6.1, 2 |
 
-These are single runs, with our first controller. The receiving agent's peak memory for 101 MB fell from 217 MB to under 40.
+These are single runs. All but the last row had our first controller. The present one took 5.5 s and 13 ms in the second row, 2.8 and 0.2 in the fourth, and 3.6 and 3 in the fifth. So BBR is quicker through a very short queue, and a far link needs about a second to come up to speed. The receiving agent's peak memory for 101 MB fell from 217 MB to under 40.
 
 The old path was a release build and the others were debug builds, all on two cores of an overloaded machine. So only large differences count.
 
