@@ -89,3 +89,11 @@ A log that the lab writes itself would be, but needs its evidence too, or the au
 `goodput.py` could not be timed on that machine. Both 694dc24a and the new code ran out of time at 15 bugs a second.
 
 In a fleet of up to 16 hosts for each seat, finding the spare evidence replicas ranks every host for every signature. With 200 hosts and 10,000 signatures that was over half of a start. It is still so.
+
+## What stands in the way at 333 hosts to a core
+
+With all of this, that day's cheaper certificates, and members put in the real-time class from outside, `crowded` with 1,333 hosts reached its last host in 1,271 to 2,050 ms. The target is 1,000.
+Of 15 s that the fleet used in two outbreaks, its 31 members took 4.5, and the sandboxes for the lab's probes and the witnesses 2.4. Among 160,000 a machine has one member at most, and one probed host. An ordinary host used about 3 ms in 3 s.
+
+**Lateness still widens the flood.** A traced leaf got eight copies of one certificate and about 25 datagrams in all, because parents were later than the 400 ms of the allowance. It also woke its API thread four times, with no server to tell.
+The next things to try are to add the pause to the wait before a flood widens, and to leave that thread asleep.
