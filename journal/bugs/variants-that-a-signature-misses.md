@@ -16,6 +16,8 @@ A review of the journal and the manual found it. A variant passes if it has both
 | K20 | A copy that ended inside a stored pointer was a fault. The test's variant was stopped | So was a correct program that put a short text in a union that had held a pointer. The variant's other accesses all stay inside their objects, so no later check can tell either |
 | K21 | A detector reported short reads | That broke the documented order of rules in `a_fault_is_judged_by_the_first_rule_that_applies`. Correct programs make such reads, and each would wait for the committee |
 
+The variants that armed Redis took at 40,000 hosts were [probably short reads](../decisions/requests-that-run-on.md#the-variants-that-redis-took), which is K21.
+
 Each bound guards legitimate traffic, and a false block is worse than a missed variant.
 
 **Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8, K9 and K20, and those in `crates/tools/cordon/tests/sidecar/main.rs` that name K10 and K21.

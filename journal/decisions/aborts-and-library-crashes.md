@@ -39,6 +39,6 @@ Dormant code is unchanged, but for one test of a flag at each read and wait.
 
 ## Why they are off
 
-A new kind is to be on by default only if the six examples' own test suites, and the ordinary sessions of the thirty tried servers, get no signature from it. That has not been run. With both options, the trials of memcached and dnsmasq passed, and none of their 400 legitimate inputs was blocked. The new class of bug is also unknown to hosts of 0.3.0.
+A new kind is to be on by default only if the six examples' own test suites, and the ordinary sessions of the thirty tried servers, get no signature from it. [Most of that has since been run](new-kinds-of-fault.md#why-the-five-options-are-still-off). With both options, the trials of memcached and dnsmasq passed, and none of their 400 legitimate inputs was blocked. The new class of bug is also unknown to hosts of 0.3.0.
 
 **Test.** `testing/known-bugs/run public-32`.

@@ -19,6 +19,18 @@ A function that resizes is listed with `takes`, and not `frees`. If it fails, it
 
 A second free may not run on, as other uses of a quarantined block may. The pool would put the freed stand-in on its list, and every later client who got it would be dropped.
 
+**PostgreSQL 15** ran with this list. Fully armed, it passed 216 of its 221 regression tests, and made no fault. The errors of the other five were files that our rig's user could not write, and a module that we had not installed. A planted overrun of a `palloc` block and a write after `pfree` were each stopped, three times of three. We did not replay it in the sandbox, time it, or try Exim or PHP.
+
+| Key | Functions |
+|---|---|
+| `size = 1` | `palloc`, `palloc0`, `palloc_extended` |
+| `size = 2` | `MemoryContextAlloc`, and its forms `Zero`, `ZeroAligned` and `Extended` |
+| `frees = 1` | `pfree` |
+| `takes = 1, size = 2` | `repalloc`, `repalloc_huge` |
+| `takes` | `GetMemoryChunkSpace` and `GetMemoryChunkContext` with 1, and `MemoryContextContains` with 2 |
+
+If nothing is listed, `cordon service build` names the functions that look like a pool's. It found nginx's `ngx_palloc_small` and PostgreSQL's `AllocSetAlloc`, with one that makes a pool, and nothing in Redis's `zmalloc.c` or `sds.c`. It goes partly by names, so it misses public-31's `session_get`.
+
 ## A library's write
 
 A detector copies the padding of each block that an unchecked call is given, and compares it on return. So does an armed server, at a signed call. The fault is an ordinary overrun, so 0.3.0 can read its signature.
@@ -48,3 +60,29 @@ The signature names the allocation, and makes its blocks start as zeros. It drop
 **Its risk is elsewhere.** A program that counts on fresh memory being zero may crash once that is filled, on a detector and in every replay. That crash would be signed.
 
 **Not covered:** a buffer that the server reuses by itself, the stack, and bytes that are encoded or compressed before they are sent.
+
+## Why the five options are still off
+
+A kind may be on by default only if the six examples' own test suites, and the ordinary sessions of [the thirty tried servers](../runs/twenty-servers.md), get no signature from it. **Two of those suites have not been run,** for want of processor time.
+
+Each program below is Debian's unchanged source, compiled with these three options, `-fcordon-aborts` and `-fcordon-library-crashes`. It ran with every check armed, and each fault was noted in place of being judged. A toy with the three new bugs showed that they are noted.
+
+| What ran | Faults of the five kinds |
+|---|---|
+| All thirty servers, each with one short scripted session of 3 to 35 checked steps, which passed | None, and none of any other kind |
+| memcached's `testapp` and `t/`: 82 files, which passed or were skipped | One abort at start-up, in `restart_check`, on a damaged file. No client's input causes it |
+| Redis's `runtest`, without the slow tests: 2,817 passed and 6 failed | None. `DEBUG SEGFAULT` and the crash report's test of memory trip older kinds |
+| PostgreSQL's regression tests, as above | None |
+| OpenSSL's and gearmand's suites | **Not run** |
+| nginx and dnsmasq, whose sources have no suite | nginx and OpenSSL went through `examples/run contain` with the options, and lost no legitimate request |
+
+Four of Redis's failures are those that [seem to be written for a later Redis](containment.md#the-examples). The other two are in replication, and we did not trace them.
+The sessions are ours, since the tester's were not kept. They use few of each server's features.
+
+**Cost.** Dormant code is the same to the byte with all five options, in two files of Redis that we compared. Checked code grew by 21 and 34% there. We did not time an armed server.
+
+**If those suites pass,** the two options for libraries and the one for fields can be turned on, since 0.3.0 can read their signatures. The other two must also wait until no fleet has 0.3.0.
+
+## Tests
+
+`testing/known-bugs/run public-28 public-29 public-30 public-31`.

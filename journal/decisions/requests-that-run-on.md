@@ -41,6 +41,8 @@ PostgreSQL commits an attack's `INSERT`, because its shared memory leaves nothin
 
 A tester showed otherwise at once. Most such handlers only exit. The signal comes just before a step that cannot be undone, so it fell between a debit and its credit, and a note that had been acknowledged was never flushed. It is now the option `-fcordon-end-workers`.
 
+With the signal, nine attacks on PostgreSQL 15 were each an `INSERT` that overran a block or used a freed one. None was committed. The nine rows that those sessions had stored before stayed, and so did another client's session. They still count as `ran_on`, since only the program knows that it gave up.
+
 The signal waits for the next commit, because any signal gives up the checkpoint, and an enlarged block may have to grow again.
 
 ## A null pointer in a teardown

@@ -35,6 +35,16 @@ At first only variables that hold an array had margins, since nothing scans a sc
 
 It closes the half of K15 that reads: a harmless read of up to 8 bytes can no longer be signed. A harmless write that `benign/` lacks still is. The same rule cannot cover it, because the write replaces the zeros that make later reads harmless, and a write of one byte past the end is a common real bug.
 
+## What is left, looked at again
+
+Nothing was built for these three, and they stay open.
+
+| Gap | Idea | Why not |
+|---|---|---|
+| A short read after a shrunk block finds that block's old bytes | Clear only those that its owner never wrote | Only a detector with [`-fcordon-unwritten`](new-kinds-of-fault.md#unwritten-bytes) knows which they are, and a dormant server is where they would leak |
+| A harness's short read can be signed | Refuse it, as for a server | The program behind a harness has no margins, so the read may leak there |
+| A harmless short write can be signed (K15) | Let a signed write of up to 8 bytes end in the margin, and drop nobody | That spoils the zeros which end a later scan, and serves every attack that overruns by one byte |
+
 ## Tests
 
 `a_short_read_finds_only_zeros` in `cordon-compiler`, whose cases for blocks, pools and arrays fail on 0.3.0, and `no_witness_or_member_vouches_for_a_short_read_but_its_old_signature_keeps_its_evidence` in `cordon-sandbox`.
