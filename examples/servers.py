@@ -206,7 +206,8 @@ def surroundings(recipe: ModuleType) -> list[str]:
         steps = "".join(f"mount --bind {source} {place} && " for place, source in mounts.items())
         words += ["unshare", "--mount", "sh", "-c", f'{steps}exec "$@"', "sh"]
     if user := getattr(recipe, "USER_ID", None):
-        words += ["unshare", f"--map-user={user}", f"--map-group={user}"]
+        # A killed server's shared memory then goes with it, and does not keep the next from starting.
+        words += ["unshare", "--ipc", f"--map-user={user}", f"--map-group={user}"]
     return words
 
 

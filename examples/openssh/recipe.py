@@ -60,7 +60,7 @@ class Session(asyncio.BaseTransport):
         options = [f"-o{option}" for option in [message.decode(), *CLIENT_OPTIONS]]
         asking = {"SSH_ASKPASS": str(Path(__file__).with_name("password")), "SSH_ASKPASS_REQUIRE": "force"}
         self.process = subprocess.Popen(["ssh", "-Fnone", f"-p{self.port}", *options, "127.0.0.1", "echo in; cat"],
-                                        stdin=self.far.fileno(), stdout=self.far.fileno(),
+                                        stdin=self.far.fileno(), stdout=self.far.fileno(), stderr=subprocess.DEVNULL,
                                         env=os.environ | asking | {"PASSWORD": PASSWORD})
         self.far.close()
         asyncio.get_running_loop().add_reader(self.socket, self.hear)

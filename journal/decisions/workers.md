@@ -27,5 +27,5 @@ Each was one run by hand, with a planted overrun of the stack, seven lab hosts a
 
 ## Left to do
 
-- Dials are matched by their order, and not by their addresses.
-- Dovecot was not tried.
+- A transcript's own dials are matched by their order, and not by their addresses.
+- [Later trials](../runs/six-more-servers.md) have Postfix, OpenSSH and Dovecot as examples.
