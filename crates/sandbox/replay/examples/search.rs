@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p cordon-replay --example search -- SERVICE_DIR FILE...
 //!
-//! `testing/bench/search/record.py` makes the files. With `EVIDENCE=FOLDER`, the evidence is saved there, and with
+//! `testing/bench/search/record.py` makes the files, and a transcript will do too. With `EVIDENCE=FOLDER`, the evidence is saved there, and with
 //! `TIMELINE=1`, each round and trial is printed.
 
 use std::error::Error;
@@ -12,10 +12,12 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use bytes::Bytes;
-use cordon_native::{FAULT_BYTES, Fault, Transcript};
+use cordon_native::{FAULT_BYTES, Fault, Transcript, Verdict};
 use cordon_replay::{Bundle, Clients, Keep, Sandbox, build, minimise};
 use tracing_subscriber::fmt::time::uptime;
 
+/// What an agent allows.
+const SEARCH_TIME: Duration = Duration::from_secs(10);
 /// A detector's sandbox has been idle for a while when an attack comes.
 const IDLE: Duration = Duration::from_millis(100);
 
@@ -32,6 +34,21 @@ fn started(bundle: &Arc<Bundle>, cache: &Path) -> Result<Sandbox, Box<dyn Error>
     sandbox.stand_by();
     std::thread::sleep(IDLE);
     Ok(sandbox)
+}
+
+/// A plain transcript stands for a report of its last fault.
+fn report(
+    saved: Bytes,
+    start: impl Fn() -> Result<Sandbox, Box<dyn Error>>,
+) -> Result<(Fault, Transcript), Box<dyn Error>> {
+    if let Ok(recording) = Transcript::decode(saved.clone()) {
+        return match start()?.replay(&recording, SEARCH_TIME) {
+            Verdict::Faulted(faults) => Ok((faults[faults.len() - 1], recording)),
+            other => Err(format!("its replay has no fault: {other:?}").into()),
+        };
+    }
+    let fault = saved.first_chunk().and_then(Fault::decode).ok_or("that is no report")?;
+    Ok((fault, Transcript::decode(saved.slice(FAULT_BYTES..))?))
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -53,14 +70,12 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     println!("{:28} wall_ms cpu_ms rounds  forks rewound  bytes", "report");
     for file in files {
-        let saved = Bytes::from(fs::read(file)?);
-        let fault = saved.first_chunk().and_then(Fault::decode).ok_or("that is no report")?;
-        let recording = Transcript::decode(saved.slice(FAULT_BYTES..))?;
+        let (fault, recording) = report(fs::read(file)?.into(), || started(&bundle, cache.path()))?;
         let before = processor_ms()?;
         let sandbox = started(&bundle, cache.path())?;
         let began = Instant::now();
         let search = |clients| {
-            let deadline = Instant::now() + Duration::from_secs(10);
+            let deadline = Instant::now() + SEARCH_TIME;
             minimise(&sandbox, &recording, fault.name, clients, deadline)
         };
         let evidence = search(Clients::Last).or_else(|| search(Clients::Any));
