@@ -22,6 +22,9 @@ const JOINED_READS_MIN: usize = 4;
 /// A read of filler is padding from this size on. It may stay untried in evidence of up to the next.
 const PADDING_BYTES_MIN: usize = 4 << 10;
 const PADDED_BYTES_MAX: usize = 1 << 20;
+/// Framing seldom has so many needed bytes in a row. Behind those, a request may begin at up to so many fragments.
+const STRETCH_BYTES_MIN: usize = 6;
+const STARTS_MAX: usize = 1024;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
@@ -66,7 +69,7 @@ impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
         const STAGES: [Stage; 4] = [
             |it, kept| it.drop_events(kept),
-            |it, kept| it.drop_lines(kept),
+            |it, kept| it.drop_lines(kept, false),
             |it, kept| it.overwrite(kept),
             |it, kept| it.drop_fragments(kept),
         ];
@@ -311,9 +314,14 @@ impl Search<'_> {
     }
 
     /// One read may hold several requests, or a request with a password that the fault does not need.
-    fn drop_lines(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+    /// Reads that came piecemeal are left whole, unless they `are_overwritten` by now.
+    fn drop_lines(&mut self, kept: &mut Kept, are_overwritten: bool) -> Result<(), GaveUp> {
         self.draft.recut(kept, |read, seams| {
-            let mut cuts = 0..if seams.is_empty() { OPTIONAL_REPLAYS_MAX.pow(2) } else { 0 };
+            let mut cuts = 0..if seams.is_empty() || are_overwritten {
+                OPTIONAL_REPLAYS_MAX.pow(2)
+            } else {
+                0
+            };
             let ends_line = |byte: &u8| *byte == b'\n' && cuts.next().is_some();
             read.split_inclusive(ends_line).map(|it| read.slice_ref(it)).collect()
         });
@@ -334,6 +342,9 @@ impl Search<'_> {
     /// Tries without the reads of binary data that came piecemeal, alone and in pairs, as a header and a body. Most hold
     /// only stand-ins by now, or equal another, and so need no trial.
     fn drop_fragments(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        if self.draft.seams.is_empty() {
+            return Ok(());
+        }
         while !self.draft.seams.is_empty() {
             self.draft.recut(kept, |read, seams| {
                 let mut rest = read.clone();
@@ -341,12 +352,30 @@ impl Search<'_> {
                 if seams.is_empty() { vec![rest] } else { fragments }
             });
             let before = self.changes;
+            self.drop_first_fragments(kept)?;
             while self.drop_some_fragments(kept)? {}
             if self.changes != before {
                 self.overwrite(kept)?;
             }
         }
-        Ok(())
+        let before = self.changes;
+        self.drop_lines(kept, true)?;
+        if self.changes == before { Ok(()) } else { self.overwrite(kept) }
+    }
+
+    /// A long stretch that could not be overwritten may be another client's request, with a checksum and no reply. Nothing
+    /// says where that ends, so this tries without all that comes before each fragment.
+    fn drop_first_fragments(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let draft = &self.draft;
+        let has_stretch = |request: &&[usize]| {
+            let bytes = Vec::from_iter(request.iter().flat_map(|at| draft.contents(*at)));
+            bytes.split(|it| is_made_up(&[*it])).any(|it| it.len() >= STRETCH_BYTES_MIN)
+        };
+        let requests = kept.chunk_by(|one, next| draft.sends[*one] == draft.sends[*next]);
+        let starts =
+            requests.filter(has_stretch).flat_map(|it| (1..it.len()).map(|end| it[..end].to_vec()));
+        let parts = Vec::from_iter(starts.take(STARTS_MAX));
+        self.drop_from(each_alone(parts.len()), kept, &parts)
     }
 
     fn drop_some_fragments(&mut self, kept: &mut Kept) -> Result<bool, GaveUp> {

@@ -94,6 +94,23 @@ fn another_record_goes_from_among_an_attacks_fragments() {
     assert_eq!(evidence_of(&server, &attack), b"\x81\x82\x83\x08\0\0\0\0\0\0\0\0".repeat(20));
 }
 
+/// The other line can be neither overwritten nor dropped byte by byte.
+#[test]
+fn a_checked_line_goes_from_an_attack_that_is_read_a_byte_at_a_time() {
+    let (server, secret) = (picky("bytes"), b"\x81\x92\xa3\xb4\xc5\xd6\xe7");
+    let other = [&secret[..], &[secret.iter().fold(0, |sum: u8, it| sum.wrapping_add(*it)), b'\n']]
+        .concat();
+    for lines in [[&other[..], b"A1\n", b"A2\n"], [b"A1\n", &other, b"A2\n"]] {
+        let reads = lines
+            .concat()
+            .into_iter()
+            .map(|it| Event::Data { connection: 1, bytes: vec![it].into() });
+        let found =
+            evidence_of(&server, &transcript(&Vec::from_iter([open(1)].into_iter().chain(reads))));
+        assert!(!secret.windows(2).any(|it| has(&found, it)), "{}", found.escape_ascii());
+    }
+}
+
 #[test]
 fn a_request_goes_once_the_one_that_needed_it_has() {
     let server = picky("order");

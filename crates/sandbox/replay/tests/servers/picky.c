@@ -68,6 +68,20 @@ static bool takes_twenty_records(int client) {
     return false;
 }
 
+/* It reads a byte at a time. A line that begins with `A` is the attack's, and any other ends with the sum of its bytes. */
+static bool takes_two_lines(int client) {
+    uint8_t byte, line[256], length = 0, sum = 0;
+    for (int count = 0; read(client, &byte, 1) == 1;) {
+        line[length++] = byte;
+        if (byte != '\n') continue;
+        for (int at = 0; at < length - 2; at++) sum += line[at];
+        if (*line != 'A' && (length < 4 || line[length - 2] != sum)) break;
+        if (*line == 'A' && ++count == 2) return true;
+        length = sum = 0;
+    }
+    return false;
+}
+
 /* Each request is a length, so many bytes and their checksum. One of the kind `S` is not checked. */
 static bool takes_two_checked_requests(int client) {
     static uint8_t body[READ_BYTES_MAX];
@@ -106,6 +120,7 @@ static bool takes_last_request(int client) {
 static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "order")) return takes_last_request(client);
     if (!strcmp(shape, "records")) return takes_twenty_records(client);
+    if (!strcmp(shape, "bytes")) return takes_two_lines(client);
     static char text[READ_BYTES_MAX];
     if (!strcmp(shape, "checksums")) return takes_two_checked_requests(client);
     if (read(client, text, sizeof text - 1) <= 0) return false;
