@@ -114,6 +114,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The full machine](full-machine.md): a verdict must also hold on a machine that has every file.
 - [The minimiser](minimiser.md): what may leave in a transcript when time is short.
 - [The search in rounds](search-in-rounds.md): trials in parallel, and a last step against the final evidence.
+- [The scout](scout.md): trials that are kept ready, guesses for idle cores, and what a search still costs.
 - [A bound on trials](bound-on-trials.md): why replays alone give none, and what does.
 - [Rewinding](rewinding.md): a trial that borrows a fork's memory.
 - [When work is committed](when-work-commits.md): what a rewind may undo, and what that costs in workers.

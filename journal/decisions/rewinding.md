@@ -33,6 +33,8 @@ Half of a fork's cost is its address space: 207 mappings and 218 pages of page t
 
 The rewinder compares `/proc/self/maps` with its first state, and mends the difference. It then asks `/proc/self/pagemap` which writable pages are no longer shared with the snapshot, and copies those back. No page is protected, so no system call can fail for that, as the prototype's did. It exits if a trial has changed a mapped file's mapping or a constant, if the server has over 64 MB of data or 1 GB of writable memory, or if the trial forks. That trial then has an ordinary fork, and after three the search stops rewinding.
 
+Since [the scout](scout.md), the snapshot makes the copies once for all its rewinders, and each gets its next trial ready at once.
+
 ## Trust
 
 A trial can take its rewinder over. So a rewinder is confined as any replay is, holds none of the snapshot's objects, serves one search, and is stopped except while the supervisor watches it. Such a trial can lie about later trials of the same attack, which could each lie for themselves anyway. Witnesses and members never rewind.

@@ -71,6 +71,8 @@ We see four causes, and did not measure them apart there. nginx's searches have 
 
 ## What stands in the way
 
+[The scout's entry](scout.md) has what came of these.
+
 - OpenSSL's worst variants need 500 to 600 trials of about 4 ms, and no part of a trial is over an eighth of it. On eight cores that is 300 ms by itself. In one search, a quarter of the trials followed merges that failed, as when two extensions get the same made-up type. To merge the rest again at once, and not try each anew, is the next step.
 - A search has 20 to 40 rounds, and each waits for its slowest trial. On a busy host that is a time slice, and not a replay.
 - rsync reads its greeting a byte at a time, and each byte is tried as a read and again as a byte: 300 trials for 60 bytes. It also forks, so it cannot rewind. PostgreSQL was not measured.
