@@ -70,7 +70,7 @@ A tester found these, with victims' requests that the fault needs only for their
 
 - **A trial that outgrew 150 ms kept its word,** as when a stand-in makes a server miss its cache. A trial on whose word a part stays now has a second. The evidence is then too slow for a witness, and nothing is signed. A stand-in that costs over a second still keeps its word.
 - Rows of short words, values of only 0 and 1, and a long word behind a needed first letter stayed. They are now overwritten.
-- **Dropping fragments later lost the dropping of lines,** and a line with a checksum stayed. Lines are now tried after the fragments, and so is all that comes before each fragment, if six bytes in a row have stayed. Such a request still stays if it is no line, has over two fragments, and lies between needed ones.
+- **Dropping fragments later lost the dropping of lines,** and a line with a checksum stayed. Lines are now tried after the fragments, and so is all that comes before each fragment, if six bytes in a row have stayed. Such a request can still stay if it is no line and has over two fragments, as when it lies between needed ones. One of the tester's three cases still shows that.
 
 ## What stands in the way
 
