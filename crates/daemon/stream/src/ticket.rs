@@ -34,6 +34,11 @@ impl Ticket {
         datagram.first().is_some_and(|&it| it >= 0xc0)
     }
 
+    /// Whether it is a QUIC packet with a short header. One can reach a host's main socket after its stream has ended.
+    pub fn is_stray(datagram: &[u8]) -> bool {
+        matches!(datagram, [0x40..0x80, ..])
+    }
+
     /// Whether the dial is for this ticket. A stranger cannot make one that is, and so costs a host no handshake.
     pub fn admits(&self, dial: &[u8]) -> bool {
         dial.get(5) == Some(&(ID_BYTES as u8)) && dial[6..].starts_with(&self.connection_id())
