@@ -18,6 +18,8 @@ Builds came in chunks of 32 KB over the link, through the engine's thread. A hos
 
 A host passes a build on while it arrives. A stream that brings under 4 MB/s is offered to other holders about once a second, so a liar that answers first and then trickles costs one such turn. An operator streams to four members at first, and the rest get it from those.
 
+A stream's last packets can arrive after its socket has closed, and then reach the main one. A transcript caught them being counted as another wire version, and they now count as `stream`.
+
 **This did not remove the old path, as we had hoped.** Every host fetches every head, which is too small to be worth a handshake. A deploy during a rolling upgrade needs chunks in both directions, and so does a host whose disk is full. The simulator has no streams, and so tests the slower path.
 
 ## Congestion control

@@ -59,7 +59,7 @@ Now servers use ports below 4000 and get three tries, a run outlasts lost server
 
 `copies` makes many services from `depot`, and `deploy` runs the real `cordon upgrade`. My first scenario had 150 hosts and 60 builds of 5 MB. Every host fetched every build onto the one disk, and I stopped it at 18 GB, before it was ready. The lab now refuses a run that could fill half of the free disk.
 With 48 hosts and 24 builds of 2 MB on four busy cores, one run of `many-builds` kept the deadlines for 14 single outbreaks among deploys and rotations. The slowest deploy took 8.8 s. Of twenty outbreaks at once, seven were confirmed late, and the worst took 2.6 s.
-A host leaves out builds only when the fleet has more than its budget. So the scenario now sets a smaller budget, and has 160 hosts and 100 builds.
+A host leaves out builds only when the fleet has more than its budget. So the scenario now sets a smaller budget, and has 160 hosts and 100 builds. On two overloaded cores those did not get ready in time, since each takes about 3 s of processor time to fetch its builds and every head. With 72 hosts and 24 builds it ran to its end there, and kept every promise but the deadlines.
 
 ## What a larger fleet costs the lab
 
