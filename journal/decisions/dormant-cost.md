@@ -26,6 +26,19 @@ Of nginx's 11,400 extra instructions, 7,500 are stand-ins and their annexes, abo
 | `malloc_usable_size` saves no registers for loans | 140 in Redis | Yes |
 | Resumed copies with no loop leave the test of the shadow to the runtime | 7 to 11% of the resumed copies, which is 2 to 3% of the program | No. It is in the history as "try smaller checks in resumed copies" |
 
+## Did it get slower after 0.3.0?
+
+No. The share of 0.85 came from a loaded machine. In the same turns on such a machine, dormant nginx kept 0.80 with 0.3.0, 0.83 with 694dc24a and 0.81 with quiet copies, and single rounds differed by 0.1. The counts of instructions above agree.
+
+A separate path for a pool's usual block, with no locking or copying, took 80 instructions in place of about 100. But a quarter of nginx's blocks come from another parent than the last, and then paid for both paths, so a request gained nothing. We kept only a shorter calculation of the alignment.
+
+Quiet copies make programs larger still.
+
+| Stripped size, in times the plain build's | nginx | Redis | HAProxy | PostgreSQL | PHP |
+|---|---|---|---|---|---|
+| 694dc24a | 13.0 | 9.0 | | 12.1 | 6.6 |
+| With quiet copies | 15.7 | 11.3 | 14.3 | 15.5 | 7.8 |
+
 ## Why resume points stay
 
 We expected to keep them only in functions that wait for input. But a file does not show that `read_line` in another file waits, and its caller then handles the first attack after arming unchecked. The case `event_loop` in `bugs.c` shows that with the option. We considered these, and built none:

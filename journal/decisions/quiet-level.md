@@ -1,12 +1,89 @@
 # A quiet level for armed servers
 
-With `--cordon-quiet`, an armed server runs plain code until a thread nears a signed bug, and only then checks and logs. Where traffic avoids the bug, nginx then keeps 0.81 of its plain speed in place of 0.47, and Redis 0.85 in place of 0.59. The option is off, because the first attack then meets a server with no undo log.
+By default an armed server checks only the functions that its signatures name, until a named object comes to exist. It keeps its undo log all the time, so the first attack ends exactly as it would if everything were checked. That wins back only a part of the lost speed, and we found no rule that drops the log and keeps that promise.
 
 ## The problem
 
-One signature switched every function to its checked and logged copy, so nginx kept about half of its speed and Redis two thirds, wherever the bug was. An earlier experiment showed that logging alone allows only 0.71 and 0.84, so tuning cannot help.
+One signature switched every function to its checked and logged copy, so nginx kept about half of its speed and Redis two thirds, wherever the bug was. The aim was to come within 0.03 of a dormant server where traffic avoids the bug, and to give up no protection.
+
+## Why the log stays
+
+A stopped request is undone back to its last checkpoint, which is mostly its read. Whether a request will reach the bug is known only later. So the log must run from the read, unless the bug provably cannot be reached from there. In nginx every signed bug can, since a request has reached it.
+
+| Way to do without the log | Why not |
+|---|---|
+| Raise the level in the callers of a named function, or at a named object | Built, and described below. All 20 attacks on a quiet nginx ran on, where 17 had been undone. The second rule ended Redis 29 times in 72, and not 4 |
+| Let the first attack run on, only where that ends no process | It cannot be proved. Enlarging a block or an array does not help a length of -1, an index below zero, or an older object at the named site. Failing an allocation ends Redis. A rewind survives all of those |
+| Carry nearness through calls by pointer, by their types, and stop at a hook | Reasoned only. nginx reaches every module through pointers, so it would never be quiet. C programs cast such pointers, so types prove nothing |
+| Follow the addresses of near functions into the fields that hold them | Reasoned only. Of the ten planted bugs it could help only `long-float`, and Redis puts a caller of that function in its dictionary for modules, which any lookup may read |
+| Log lazily, once the site's precondition nears failing | The stores before that moment are the ones that a rewind needs |
+| Abandon the handler, as a last resort | It leaves the request's first half done, which could damage the server's data |
 
 ## The design
+
+Each function has a third copy, its *quiet* one, which logs and puts its variables on record, but has no checks. A byte for each function, its *gate*, chooses between the quiet copy and the checked one. Dormant code still tests one flag.
+
+| What it must handle | How |
+|---|---|
+| A named site | Its function's gate is always open. So are those of a file's other copies by length, if the site is one, since a variant often needs a second signature there |
+| A named object, at any other site | The allocator and the record of variables make the process *alert* just before such an object exists. For a use after free, that is when a block is freed |
+| Functions that are running then | A quiet copy tests its gate after each call that may allocate, and goes on in the resumed copy that dormant code already had |
+| Threads | It also tests after each atomic or volatile load. Only a pointer that is handed over by a plain race goes unchecked, until the next call |
+| Calls through pointers, and libraries | They need nothing, since no rule depends on who calls whom. A file with no quiet copies is always checked |
+| Other kinds of fault | They keep the process alert, unless `names.c` lists them |
+
+The process becomes quiet again 64 reads or waits later, once a search has found no named object. It needs no minute of alert after a stop.
+
+**What it gives up.** An alert server also noticed other bugs' null pointers, and asked for their signatures. A quiet one does not, as a dormant one does not. Programs are a fifth to a quarter larger.
+
+## How we know that the first attack ends the same way
+
+Every case of the compiler's tests that has a signature, every scene of containment, and 600 attacks on the differential bank now run at both levels, and must agree. Correct programs are also made alert at six moments while they run.
+
+That found one fault, in 26 of the bank's cases. A repeated run knew a clock's reading by the address of its call. The first run was quiet and the second alert, so the readings differed, and the worker ended. A reading is now known by its place in the source.
+Reading the code found two more: a function that is declared `pure` may allocate, and an event loop that resumed was no longer known to be the loop.
+
+## Speed
+
+SPEED
+
+## What each change gave
+
+A tracer stepped through 200,000 to 400,000 instructions of the benchmark's mix. That is only 4 to 23 requests, so a count may be a sixth off. A repeated string instruction counts once.
+
+| Instructions a request, and lines of code touched | Plain | Dormant | Quiet | Alert |
+|---|---|---|---|---|
+| nginx, `long-password` | 25,000, 1,100 | 36,000, 1,470 | 66,000, 2,260 | 100,000, 3,240 |
+| Redis, `long-float` | 8,700, 810 | | 33,000, 1,560 | |
+
+So dropping the checks saves about half of what arming adds to nginx. Of what is left, 12,000 instructions are the log's inline code and 17,000 are in the runtime: 3,500 save ranges, 3,400 put variables on record, and 2,000 follow returns. In Redis 6,000 go to atomic counters, since its idle threads might see them.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Test inline before a tail call, and make the usual cases of sightings and of allocation shorter | Not measured apart. They touch about 2,500 instructions a request in each server | Yes |
+| Compile resumed copies with no loop for size, and log their stores by a call | 7% of those copies, which is 1.4% of nginx | No |
+
+## What stands in the way
+
+1. **The log.** Even with nothing else left, an earlier experiment bounded this design at 0.71 for nginx and 0.84 for Redis. More needs another way to undo, such as a forked standby that replays its input.
+2. **The runtime's share is flat.** No function has over a tenth of it, but for pools' stand-ins. The next gains are to skip sightings while all other threads sleep, and to find a caller's variables from its frame, only when a named site needs them.
+3. **A busy named object.** Then the server is alert, and `cordon status` names the signature.
+
+## A patched server
+
+A server whose build lacks both halves of every signature is dormant, and records nothing. But a name is a position in a function, so most patches keep the object's.
+
+| Way to end a signature for one build | |
+|---|---|
+| A new kind of entry in the log, and a table for each build | It breaks promise S9 as written, and 0.3.0 could not follow it |
+| A list in `service.toml` | A compiler's cache would not see it |
+| **An annotation in the patch, which gives the function's places new names** | Chosen. It is an edit like any other, so `upgrade` replays every known exploit, and signs again those that still work. `upgrade` says which functions to mark |
+
+A slow process writes the key that holds it into its mailbox, and the sidecar takes that out every two seconds. So the report outlasts neither the cause nor the process.
+
+## The first design, which kept no log
+
+This is in the history, at 694dc24a, as `-fcordon-quiet` and `-fcordon-quiet=sites`. "Usual" here is a build that is always alert.
 
 Each function tests a byte of its own, its *gate*, where it used to test one flag. The process has two levels. An *alert* one has every gate open, and is the armed server that we had. A *quiet* one has open gates only in the functions that are *near* a bug. A thread that enters one makes the process alert. So a named site always runs checked.
 
@@ -25,7 +102,7 @@ There are two rules for what is near.
 - **Callers,** which is `--cordon-quiet`: every function with a named site, variable or origin, and all that reach it by direct calls.
 - **Sites,** which is `--cordon-quiet=sites`: only a function with a named variable. One with a named site runs checked with no log, and a named origin raises the level just before it allocates.
 
-## Speed
+### Its speed
 
 These are shares of the plain build's speed, by processor time for each request, with one signature. Each is the median of five rounds on two shared cores, at a load of 70 to 170 on 32. Single rounds differ by up to 0.05 for nginx and 0.2 for Redis, so small differences prove nothing. The command was `cordon-server-bench --setups plain,dormant,planted --rivals CALLERS,SITES --rounds 5 --seconds 0.6`.
 
@@ -48,7 +125,7 @@ Bold figures are those of a server that stayed quiet: two of the ten bugs under 
 
 An earlier rule for sites raised the level on entering any function with a named site or origin. It left nginx alert for `long-password` and `long-redirect`, whose code is inlined into handlers that every request runs. It is in the history, before "Add the rival rule for sites".
 
-## The first attack
+### Its first attack
 
 `examples/run first-hit` sent each variant to a fresh server of each build. Each cell has the variants that were stopped, those that ran on, and the processes that ended. Each build leaves about as many unstopped. The generators also give harmless inputs, which this trial does not filter out.
 
@@ -76,20 +153,10 @@ So 1 end fits a second signature that was late, and 10 fit one that never came. 
 
 Two things are unexplained, in both versions. With the agents paused, three or four variants ended the server after the hook had recovered, with no wait and no `undecided` fault. Beside 80 loops, three or four variants behind a `BLPOP` had no outcome within the 0.5 s that the tester's script waited.
 
-## What we got wrong
+### What we got wrong in it
 
 - **The test of the gate went in before the checks.** They then no longer saw that a function such as `sdsfree` only frees its block, and a use after free ended Redis in 9 of 24 trials, though it was alert throughout. The trial of first attacks found it. The experiment's prototype had an unexplained fault of its own, which we did not track down.
 - **Threads stayed near for ever.** Until the first wait every function counted as near, and Redis's background threads never wait for events. So Redis was quiet only if it had been armed after they started.
 - **A thread could trust its gate while another was still working the gates out,** and so stay near. The test of idle threads failed in about one run of four.
 - **The trial's first version missed the point.** Its attacker's new connection could itself raise the level. Now every client connects first.
 - **Gates in unoptimised code** enlarged its frames enough to exhaust the stack of a deep recursion. Such files get none.
-
-## What stands in the way of turning it on
-
-1. **A proof that no first attack ends a process.** A call through a pointer in the middle of a request raises the level too late for the checkpoint at the read. Clang's types for control-flow integrity could carry nearness through such calls, and stop only at an event loop and at a hook, where a checkpoint begins anyway. That should keep Redis's gain, and would probably leave nginx none.
-2. **Gates cost an alert server up to 0.04,** and make the program 4 to 6% larger.
-3. **`cordon status` cannot yet name the signature that keeps a server alert.**
-
-## A patched server
-
-A server whose build lacked both halves of every signature was dormant already, but still recorded its input and counted its locks. It now stops both, and starts again if it loads a library with a named site. If the object's name outlives the patch, the signature still arms the build, as promise S9 demands. `upgrade` cannot yet end it for that build alone.
