@@ -27,6 +27,7 @@ Each function has a third copy, its *quiet* one, which logs and puts its variabl
 |---|---|
 | A named site | Its function's gate is always open. So are those of a file's other copies by length, if the site is one, since a variant often needs a second signature there |
 | A named object, at any other site | The allocator and the record of variables make the process *alert* just before such an object exists. For a use after free, that is when a block is freed |
+| A named array in a busy function | If its address goes only to checked calls of the C library, no other function can misuse it, and the process stays quiet. Without this, HAProxy's and PHP's planted arrays kept them alert |
 | Functions that are running then | A quiet copy tests its gate after each call that may allocate, and goes on in the resumed copy that dormant code already had |
 | Threads | It also tests after each atomic or volatile load. Only a pointer that is handed over by a plain race goes unchecked, until the next call |
 | Calls through pointers, and libraries | They need nothing, since no rule depends on who calls whom. A file with no quiet copies is always checked |

@@ -10,6 +10,7 @@
 
 #include "cordon_formats.h"
 #include "harness.h"
+#include "library.h"
 #include "sharing.h"
 
 using namespace llvm;
@@ -40,6 +41,33 @@ Reach reachOf(const Value &address) {
         }
     }
     return reach;
+}
+
+// These keep no pointer that they are given, but may return one.
+bool onlyReturnsPointer(const Function &callee) {
+    static constexpr StringRef Names[] = {"memcpy", "memmove", "memset", "memchr", "strcpy",  "stpcpy", "strncpy", "strcat",
+                                          "strncat", "strchr", "strrchr", "strstr", "strpbrk", "fgets"};
+    StringRef name = callee.getName();
+    if (name.consume_back("_chk")) name.consume_front("__");
+    return is_contained(Names, name);
+}
+
+// Whether the address, and all that is calculated from it, goes only to the function's own accesses and its checked calls of
+// the C library.
+bool staysInFunction(const Value &address, SmallPtrSetImpl<const Value *> &seen) {
+    if (!seen.insert(&address).second) return true;
+    return all_of(address.uses(), [&](const Use &use) {
+        const auto *user = cast<Instruction>(use.getUser());
+        if (isa<LoadInst, ICmpInst, MemIntrinsic>(user) || user->isLifetimeStartOrEnd()) return true;
+        if (isa<StoreInst>(user)) return use.getOperandNo() == StoreInst::getPointerOperandIndex();
+        if (isa<GetElementPtrInst, PHINode, SelectInst>(user)) return staysInFunction(*user, seen);
+        auto *call = dyn_cast<CallBase>(user);
+        const Function *callee = call ? call->getCalledFunction() : nullptr;
+        if (!callee || !callee->isDeclaration() || !call->isArgOperand(&use) || !isChecked(*call)) return false;
+        if (onlyReturnsPointer(*callee)) return staysInFunction(*call, seen);
+        // A sort or a search passes the address on to a callback.
+        return call->doesNotCapture(call->getArgOperandNo(&use)) && !callee->getName().contains("sort") && !callee->getName().contains("search");
+    });
 }
 
 // A struct that is passed by value lies among its caller's bytes, with no padding. So one that could be overrun is copied.
@@ -210,7 +238,7 @@ public:
         for (const auto &[storage, offset] : layout.offsets) {
             const Variable &variable = variables.find(storage)->second;
             if (variable.hasElements) traits |= cordon_array_trait(list.size());
-            list.push_back(describe(variable.site, offset + variable.offset, variable.bytes));
+            list.push_back(describe(variable.site, offset + variable.offset, variable.bytes, variable.stays));
             allAreSmall &= variable.isSmall;
         }
         maskAtStart = loadMask();
@@ -271,7 +299,7 @@ public:
         pad(variable, paddingBefore(variable), builder.CreateAdd(bytes, padding), next);
         builder.SetInsertPoint(next);
         if (!isHarness()) storeMargins(builder, &variable, paddingBefore(variable), bytes);
-        add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)},
+        add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE, /*stays=*/false)},
             isa<Constant>(count) ? 0 : cordon_array_trait(0), &variable, bytes, loadMask());
     }
 
@@ -311,8 +339,8 @@ private:
     Value *loadMask() { return bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask())); }
     Value *maskHas(uint64_t bit) { return builder.CreateIsNotNull(builder.CreateAnd(maskAtStart, bit)); }
 
-    cordon_variable describe(const Site &site, uint32_t offset, uint32_t bytes) {
-        unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
+    cordon_variable describe(const Site &site, uint32_t offset, uint32_t bytes, bool stays) {
+        unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES | (stays ? CORDON_SITE_STAYS : CORDON_SITE_IS_LENT));
         return {site.key, offset, bytes};
     }
 
@@ -391,6 +419,8 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
                           storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
         Reach reach = reachOf(*storage);
         variable.escapes = reach == Reach::Elsewhere;
+        SmallPtrSet<const Value *, 16> seen;
+        variable.stays = staysInFunction(*storage, seen);
         if (reach == Reach::Runtime && marksTopOfStack(*storage)) reach = Reach::AnyOffset;
         variable.isPublished = reach >= Reach::Runtime || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();

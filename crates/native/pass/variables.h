@@ -18,6 +18,8 @@ struct Variable {
     // Whether it is padded, and the runtime is told of it. Otherwise every access to it is checked on the spot.
     bool isPublished = false;
     bool escapes = false;
+    // Whether it is a stack variable that no other compiled function can be given.
+    bool stays = false;
     // Variables with the same number, unless that is 0, share a place in their frame.
     unsigned place = 0;
     // Whether it is an array on the stack that some access could overrun.

@@ -212,6 +212,9 @@ enum role {
     NAMED_TOGETHER = 1024, /* Only for a `pair_key`: one overrun has both that site and that object. */
     NAMED_FOR_UNWRITTEN = 2048,
     NEEDS_ALERT = 4096,    /* The fault may be missed unless every function is checked. */
+    /* gates.c adds these for a variable, from the flags of its records in all the functions that have inlined it. */
+    STAYS_SOMEWHERE = 8192,
+    LENT_SOMEWHERE = 16384,
 };
 /* An origin's own byte of roles has this in place of NAMED_FOR_UNWRITTEN. */
 enum { CLEARED_ORIGIN = 128 };
@@ -432,7 +435,7 @@ extern cordon_lock cordon_globals_lock;
 
 /* Marks the surroundings of every thread's variables that have become watched. */
 void cordon_watch_variables(void);
-/* The key of a variable that any thread has on record and that a signature names, or 0. */
+/* The key of a variable that any thread has on record, that a signature names and that other functions may use, or 0. */
 uint64_t cordon_find_named_variable(void);
 /* In the child of a fork, drops the variables of the threads that are gone. */
 void cordon_forget_other_threads(void);

@@ -39,6 +39,9 @@ static void name_functions(const struct cordon_gates *list) {
     size_t number = 0;
     for (uint32_t at = cordon_next_named(unit, 0); at < unit->site_count; at = cordon_next_named(unit, at + 1)) {
         name_function(list, &number, at);
+        const unsigned flags = unit->sites[at].flags;
+        name_entry(cordon_names, unit->sites[at].key)->roles |=
+            (flags & CORDON_SITE_STAYS ? STAYS_SOMEWHERE : 0) | (flags & CORDON_SITE_IS_LENT ? LENT_SOMEWHERE : 0);
         has_named_range |= is_named_range(&unit->sites[at]);
     }
     /* arm.c gives all the ranges of such a unit a close look. */

@@ -41,8 +41,14 @@ static __attribute__((noinline)) COLD_ENTRY void mark_watched(const struct varia
     }
 }
 
+/* A named variable's own function is always checked, so one that stays there needs no other. */
+static bool needs_alert(uint64_t key) {
+    const unsigned roles = roles_of(key);
+    return roles & NAMED_OBJECT && (roles & LENT_SOMEWHERE || !(roles & STAYS_SOMEWHERE));
+}
+
 static uint64_t named_key_in(const struct cordon_variable *layout) {
-    while (layout->key && !(roles_of(layout->key) & NAMED_OBJECT)) layout++;
+    while (layout->key && !needs_alert(layout->key)) layout++;
     return layout->key;
 }
 

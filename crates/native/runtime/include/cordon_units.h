@@ -87,6 +87,10 @@ enum cordon_site_flag {
     CORDON_SITE_ESCAPES = 16,
     /* The record comes before those of a function's accesses, and its key is a hash of the function's name. */
     CORDON_SITE_FUNCTION = 32,
+    /* The record is a variable in a function's frame. With the first, only that function and the C library can use it. With
+     * the second, other code may. */
+    CORDON_SITE_STAYS = 64,
+    CORDON_SITE_IS_LENT = 128,
     /* The read gives a pointer or an index, or what it gives is only compared, or stored back where it was. */
     CORDON_SITE_STEERS = 256,
     /* The call copies the block that it frees. */

@@ -63,6 +63,17 @@ static void from_other_thread(unsigned index) {
 }
 APART __attribute__((pure)) static volatile char *cached(void) { return kept ?: (kept = new_block()); }
 static void after_pure_call(unsigned index) { cached()[index] = 8; }
+/* The first array goes only to the C library. The second also reaches `store`, by what `memchr` returns. */
+static void in_own_array(unsigned index) {
+    char array[BYTES];
+    counted += !memchr(memset(array, 'x', index + 1), 'y', index + 1);
+}
+static void in_passed_array(unsigned index) {
+    char array[BYTES];
+    const size_t bytes = index % 100 + 1;
+    char *found = memchr(memset(array, 'x', bytes), 'x', bytes);
+    if (found) store(found, index < 100 ? 0 : BYTES);
+}
 static jmp_buf landing;
 APART static void keep_and_jump(void) { kept = new_block(), longjmp(landing, 1); }
 static void after_jump(unsigned index) {
@@ -130,7 +141,7 @@ static void (*const commands[128])(unsigned) = {
     ['k'] = keep,         ['w'] = in_kept_block, ['r'] = from_kept_block, ['d'] = discard,      ['c'] = count,
     ['t'] = start_lender, ['l'] = in_lent_array, ['e'] = end_lender,      ['a'] = arm,          ['z'] = disarm,
     ['x'] = release_twice, ['i'] = arm_and_start_workers, ['n'] = after_call, ['f'] = far_after_call, ['b'] = from_other_thread,
-    ['j'] = after_jump,    ['u'] = count,     ['m'] = after_pure_call};
+    ['j'] = after_jump,    ['u'] = count,     ['m'] = after_pure_call, ['v'] = in_own_array, ['y'] = in_passed_array};
 
 struct request {
     void (*command)(unsigned);

@@ -88,6 +88,19 @@ fn a_running_function_is_checked_once_a_thread_a_jump_or_a_pure_call_brings_it_a
 }
 
 #[test]
+fn a_named_array_makes_a_server_alert_only_if_another_function_can_be_given_it() {
+    let mut guarded = Guarded::armed(&name_of(&["v 24"]));
+    assert!(guarded.becomes_quiet());
+    guarded.ask("v 23");
+    assert_eq!(guarded.ask("p"), "quiet 1");
+    assert_eq!(guarded.stops("v 30"), How::Rewound);
+
+    let mut guarded = Guarded::armed(&name_of(&["y 24"]));
+    assert!(guarded.becomes_quiet());
+    assert_eq!(guarded.stops("y 100"), How::Rewound);
+}
+
+#[test]
 fn a_quiet_server_checks_no_other_site() {
     let mut guarded = Guarded::armed(&name_of(&["h 24"]));
     assert!(guarded.becomes_quiet());
