@@ -20,6 +20,7 @@
 extern struct cordon_mailbox *cordon_mailbox;
 _Alignas(4096) volatile uint64_t cordon_generation_page[512];
 bool cordon_has_served;
+void cordon_note_worker(void) {}
 
 static size_t armed;
 static bool armed_everything, has_named_site, recording, torn;
