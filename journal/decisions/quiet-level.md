@@ -46,7 +46,18 @@ Reading the code found two more: a function that is declared `pure` may allocate
 
 ## Speed
 
-SPEED
+Each figure is a share of the plain build's speed, by CPU time per request. It is the median of two or three rounds of under a second, on two shared cores under a load of 200 to 700. Single rounds differ by about 0.1, so only the direction is established. Nobody has timed this on a quiet machine.
+
+| Server | Dormant | Signatures, one at a time | Always alert | Quiet |
+|---|---|---|---|---|
+| nginx | 0.83 to 0.86 | 4 | 0.47 to 0.52 | 0.53 to 0.59 |
+| nginx, with a signature that keeps it alert | | 1 | 0.41 | 0.43 |
+| Redis, from an earlier build of this design | 0.89 to 0.98 | 5 | 0.64 to 0.73 | 0.65 to 0.78 |
+| HAProxy | 0.79 to 0.89 | 1 | 0.34 | 0.39 |
+| PostgreSQL | 0.72 to 0.73 | 1 | 0.34 | 0.40 |
+| PHP, which stayed alert, before the rule for arrays that are never lent | 0.84 to 0.89 | 1 | 0.27 | 0.27 |
+
+So a quiet server is far from the goal of dormant speed. `examples/run first-hit` and `contain` have not been run on this design.
 
 ## What each change gave
 
