@@ -57,7 +57,9 @@ Each figure is a share of the plain build's speed, by CPU time per request. It i
 | PostgreSQL | 0.72 to 0.73 | 1 | 0.34 | 0.40 |
 | PHP, which stayed alert, before the rule for arrays that are never lent | 0.84 to 0.89 | 1 | 0.27 | 0.27 |
 
-So a quiet server is far from the goal of dormant speed. `examples/run first-hit` and `contain` have not been run on this design.
+So a quiet server is far from the goal of dormant speed.
+
+`examples/run first-hit nginx --variants 60` gave the same counts for the usual build and one with `-fcordon-always-alert`. Each stopped 59 variants, of which 30 ran on, ended no process, and gave bystanders no wrong or lost reply. 48 of the variants met a quiet server. It has not been run on another server, and nor has `contain`.
 
 ## What each change gave
 
