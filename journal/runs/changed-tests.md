@@ -1140,3 +1140,9 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | `many-builds.toml` has 160 hosts and 100 builds of 1.2 MB, for 48 and 24 of 2 MB, and a budget under which a host holds only a share. The lab's check for room counts only each build's holders | Awaiting a second reader |
+
+## A mutated transcript with `STARTTLS`
+
+| Change | Verdict |
+|---|---|
+| The fuzzer of transcripts allowed no abstention. A mutation opened one connection twice, the second time with TLS, which has meant `STARTTLS` since e32eb808. Its server has no TLS, and an unfinished handshake is never clean. Only such a transcript may now be inconclusive | **Changed after it failed, and looser for that one shape.** Awaiting a second reader |

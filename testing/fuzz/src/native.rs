@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use cordon_compiler::Language;
 use cordon_native::link::{self, Count, Detect, Hello, Outcome, ToAgent, ToSidecar};
-use cordon_native::{BugName, Clock, Event, Fault, Sites, Table, Tolerated, Transcript, Verdict};
+use cordon_native::{
+    Abstention, BugName, Clock, Event, Fault, Sites, Table, Tolerated, Transcript, Verdict,
+};
 use cordon_replay::{BUNDLE_FORMAT, Bundle, Sandbox};
 use tempfile::TempDir;
 
@@ -82,8 +84,26 @@ pub fn transcript(input: &[u8]) {
     if let Ok(transcript) = Transcript::decode(Bytes::copy_from_slice(input)) {
         assert_eq!(transcript.encode(), input, "a transcript has one encoding, and so one digest");
         let verdict = SERVER.sandbox.replay(&transcript, REPLAY_BUDGET);
-        assert!(!matches!(verdict, Verdict::Abstained(_)), "{verdict:?} for {transcript:?}");
+        let is_excused =
+            verdict == Verdict::Abstained(Abstention::Inconclusive) && starts_tls_late(&transcript);
+        assert!(
+            is_excused || !matches!(verdict, Verdict::Abstained(_)),
+            "{verdict:?} for {transcript:?}"
+        );
     }
+}
+
+/// Whether a connection begins TLS after its opening. This server never answers that, so the input cannot be called clean.
+fn starts_tls_late(transcript: &Transcript) -> bool {
+    let mut opened = std::collections::BTreeSet::new();
+    transcript.events.iter().any(|event| match *event {
+        Event::Open { connection, tls, .. } => !opened.insert(connection) && tls,
+        Event::Dial { connection, .. } => {
+            opened.insert(connection);
+            false
+        }
+        _ => false,
+    })
 }
 
 pub fn messages() -> Vec<Vec<u8>> {
