@@ -140,7 +140,8 @@ impl Protocol for Traced {
             match action {
                 Action::Enforce(signatures) => {
                     let sequence = self.host().context().sequence();
-                    let packet = self.first_copy.take(sequence);
+                    // A voucher is checked in the step that brings it.
+                    let packet = self.first_copy.take(sequence).or(packet);
                     signatures.iter().for_each(|&signature| _ = self.note(signature, packet));
                 }
                 Action::Install(installed) => {

@@ -3,7 +3,7 @@
 
 use cordon_control_block::BadRelay;
 use cordon_host::gossip::Message::{
-    Answer, Blocks, Certificate, HashedPulse, Have, Poll, Pull, Pulse, WantPulse,
+    Answer, Blocks, Certificate, HashedPulse, Have, Poll, Pull, Pulse, Voucher, WantPulse,
 };
 use cordon_host::{Action, Input, Message};
 use cordon_ledger::{Height, Sequence, Time};
@@ -76,6 +76,10 @@ impl Behaviour for Relay {
                 message = forge_certificate(cx.host, &mut cx.state.rng);
                 cx.count_lie();
             }
+            Message::Gossip(Voucher(voucher)) if garbles => {
+                voucher.signature.bug = cx.state.rng.random();
+                cx.count_lie();
+            }
             Message::Gossip(Pulse(pulse)) if garbles => {
                 pulse.beats.iter_mut().for_each(|(_, beat)| beat.clock += 1);
                 cx.count_lie();
@@ -88,7 +92,9 @@ impl Behaviour for Relay {
             Message::Gossip(Answer(answer)) => {
                 ((answer.height, answer.sequence), answer.pulse) = (self.claim(cx), None)
             }
-            Message::Gossip(Blocks { .. } | Certificate(_) | Pulse(_) | HashedPulse(..))
+            Message::Gossip(
+                Blocks { .. } | Certificate(_) | Voucher(_) | Pulse(_) | HashedPulse(..),
+            )
             | Message::Module { .. } => {
                 return cx.count_lie();
             }

@@ -73,6 +73,12 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Gossip(gossip::Message::Certificate(certificate)) => {
             format!("Certificate {}", confirmation(&certificate.confirmation))
         }
+        Message::Gossip(gossip::Message::Voucher(it)) => {
+            format!("Voucher {}", signatures(&[it.signature]))
+        }
+        Message::Gossip(gossip::Message::HandBack(it)) => {
+            format!("HandBack {}", signatures(&[it.signature]))
+        }
         Message::Committee(cordon_host::committee::Message::Replayed(_, seals)) => {
             format!("Replayed {}", signatures(&Vec::from_iter(seals.iter().map(|it| it.0))))
         }

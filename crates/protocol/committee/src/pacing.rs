@@ -15,6 +15,12 @@ impl Pacing {
         Self { gaps, allowed_from: Time::ZERO }
     }
 
+    /// Whether the last one began so long ago that the next is a first one again.
+    pub fn is_quiet(&self, now: Time) -> bool {
+        self.allowed_from.is_zero()
+            || self.allowed_from + self.gaps.in_stream <= now + self.gaps.first
+    }
+
     /// The next gap is never longer than the gap in a stream. A member that began early, to follow
     /// others or to catch up, therefore does not have to make up for that afterwards.
     pub fn on_began(&mut self, at: Time) {

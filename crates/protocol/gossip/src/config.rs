@@ -263,3 +263,27 @@ pub const ASK_CERTIFICATE_AGAIN: Time = Time::from_millis(100);
 /// This many certificates may wait unchecked while the host reads its socket. If another arrives,
 /// the newest is checked at once.
 pub const WAITING_CERTIFICATES_MAX: usize = 8;
+
+// Vouchers.
+
+/// A host takes one voucher in this time, however many true bugs traitors spend. Correct members send no more.
+pub const VOUCHER_COST: Time = Time::from_millis(300);
+
+/// It takes two at once, since members may differ on which of two bugs came first.
+pub const VOUCHER_BURST: Time = VOUCHER_COST;
+
+/// A host enforces this many signatures on vouchers alone. Any more wait for their certificate or block.
+pub const VOUCHERS_HELD_MAX: usize = 4;
+
+/// A voucher's block or certificate comes within half a second, and may then be held for a slot. After this long the
+/// host hands the voucher back.
+pub const HAND_BACK_AFTER: Time = Time::from_millis(1500);
+
+/// It does so to one member in this time, which is a quarter of the rate at which it may poll.
+pub const HAND_BACK_EVERY: Time = Time::from_secs(1);
+
+/// A member checks one hand-back in this time at most, which takes about 2% of a core.
+pub const HAND_BACK_CHECK_COST: Time = Time::from_millis(20);
+
+/// A branch holds no block back from a leaf for this long after the leaf has asked.
+pub const NO_HOLD_FOR: Time = Time::from_secs(1);

@@ -22,7 +22,7 @@
 //!
 //! The host calls [`Gossip`] with each [`Message`] and timer, and carries out each [`Output`]. The
 //! crate does no I/O and checks only the seals of pulses itself. `pull` and `prefetch` fetch missing blocks,
-//! `certificates` fetches and floods the newest certificate, and `config` has every timing and
+//! `certificates` fetches and floods the newest certificate, `vouchers` does so for a lone signature's voucher, and `config` has every timing and
 //! limit.
 
 mod allowance;
@@ -40,6 +40,7 @@ mod progress;
 mod pull;
 mod pulse;
 mod repair;
+mod vouchers;
 
 pub use gossip::Gossip;
 pub use message::{Answer, Message};

@@ -1,6 +1,6 @@
 //! The messages that hosts exchange in gossip.
 
-use cordon_ledger::{Block, Certificate, Context, Epoch, Height, Sequence};
+use cordon_ledger::{Block, Certificate, Context, Epoch, Height, Sequence, Voucher};
 use serde::{Deserialize, Serialize};
 
 use crate::pulse::{Beat, ChainEnds, Preimage, Proof, Pulse};
@@ -48,6 +48,12 @@ pub enum Message {
     HashedPulse(Pulse<Proof>, Vec<(u8, ChainEnds)>),
     /// Asks for the receiver's newest pulse again, with all of its ends.
     WantChainEnds,
+    /// The sitting committee's voucher for a lone signature, which the receiver may enforce.
+    Voucher(Voucher),
+    /// Gives a member a voucher that the sender enforces, and for which no certificate or block has come.
+    HandBack(Voucher),
+    /// Asks the sender's parent to send it each block at once, for a while.
+    DoNotHold,
 }
 
 /// The answer to [`Message::WantPulse`].
@@ -75,11 +81,13 @@ impl Message {
         pulse.sealed().map_or(Self::HashedPulse(pulse, ends), Self::Pulse)
     }
 
-    /// Whether this is a certificate, a pulse or a single block, of which a host gets copies from many
+    /// Whether this is a certificate, a voucher, a pulse or a single block, of which a host gets copies from many
     /// peers.
     pub fn is_push(&self) -> bool {
-        matches!(self, Self::Certificate(_) | Self::Pulse(_) | Self::HashedPulse(..))
-            || self.pushed().is_some()
+        matches!(
+            self,
+            Self::Certificate(_) | Self::Voucher(_) | Self::Pulse(_) | Self::HashedPulse(..)
+        ) || self.pushed().is_some()
     }
 
     /// The height of the block, if this message is the push of a single block and not a page of a

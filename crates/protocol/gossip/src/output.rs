@@ -1,6 +1,6 @@
 //! The actions that gossip asks of its host.
 
-use cordon_ledger::{Certificate, Height, HostId};
+use cordon_ledger::{Certificate, Height, HostId, Voucher};
 
 use crate::message::Message;
 
@@ -19,6 +19,10 @@ pub enum Output {
     /// This peer's certificate is by a committee that the log will not reach soon. If the host can
     /// check it nevertheless, call [`crate::Gossip::on_later_certificate`] or [`crate::Gossip::on_forged`].
     LookAhead(HostId, Certificate),
+    /// Check this peer's voucher. Then call [`crate::Gossip::on_voucher`] or [`crate::Gossip::on_forged`].
+    CheckVoucher(HostId, Voucher),
+    /// This host has handed a voucher back. A member that lacks it asks [`crate::Gossip::admits_hand_back`].
+    HandedBack(HostId, Voucher),
     /// This peer has sent a false pulse. Call [`crate::Gossip::on_forged`].
     Forged(HostId),
     /// Derive the link keys for these peers now, so that the next push does not wait for that.

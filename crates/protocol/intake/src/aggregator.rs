@@ -52,7 +52,7 @@ impl Intake {
         signature: Signature,
         out: &mut Vec<Output>,
     ) {
-        if cx.is_confirmed(signature)
+        if cx.enforces(signature)
             || self.proven.has(cx.now, signature)
             || self.scheduler.expects_to_prove(cx.now, signature)
         {

@@ -18,8 +18,14 @@ impl Context<'_> {
         self.confirmed.sequence(self.chain)
     }
 
-    /// Whether this host enforces `signature` although its log does not have the signature yet.
+    /// Whether this host has a certificate for `signature`, and its log does not have the signature yet. The signature
+    /// then reaches the log whatever becomes of this host.
     pub fn is_confirmed(&self, signature: Signature) -> bool {
         self.confirmed.has(self.chain, signature)
+    }
+
+    /// Whether this host enforces `signature` ahead of its log, on a certificate or on a voucher.
+    pub fn enforces(&self, signature: Signature) -> bool {
+        self.is_confirmed(signature) || self.confirmed.voucher(self.chain, signature).is_some()
     }
 }

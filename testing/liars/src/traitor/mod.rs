@@ -199,6 +199,7 @@ impl Behaviour for Traitor {
             Message::Gossip(
                 gossip::Message::Blocks { .. }
                 | gossip::Message::Certificate(_)
+                | gossip::Message::Voucher(_)
                 | gossip::Message::Pulse(_)
                 | gossip::Message::HashedPulse(..),
             ) if self.traitor_kind != TraitorKind::Slow => {

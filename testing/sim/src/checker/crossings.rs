@@ -69,5 +69,5 @@ fn follow(
     if cx.chain.ordered_in(signature) > Some(since) {
         return Ok(None);
     }
-    cx.is_confirmed(signature).then_some(Some((signature, since))).ok_or(())
+    cx.enforces(signature).then_some(Some((signature, since))).ok_or(())
 }

@@ -221,7 +221,9 @@ impl Checker {
             Promise::OneLog.holds(is_true, || format!("h{host} has bug {bug} as {state:?}"))?;
             let may_enforce =
                 state == SignatureState::Open && self.is_certifiable_at(signature, height);
-            Promise::Certified.holds(may_enforce || !cx.is_confirmed(signature), || {
+            let is_vouched = state == SignatureState::Open
+                && cx.confirmed.voucher(cx.chain, signature).is_some_and(|it| self.is_true(it, cx));
+            Promise::Certified.holds(may_enforce || is_vouched || !cx.enforces(signature), || {
                 format!("h{host} enforces bug {bug} at #{height}, after its revocation")
             })
         })

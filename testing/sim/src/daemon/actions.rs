@@ -26,13 +26,11 @@ impl World {
             Action::Send { to, message } => self.send(at, &to, message)?,
             Action::Enforce(signatures) => {
                 note!(self, "h{host} ENFORCES {}", trace::signatures(&signatures));
-                let Context { chain, confirmed, .. } =
+                let cx @ Context { chain, confirmed, .. } =
                     self.machines[at].process().protocol.host().context();
                 let is_ahead = |it| confirmed.epoch_of(it) > Some(chain.committee().epoch());
                 self.checker.looked_ahead += u32::from(signatures.iter().copied().any(is_ahead));
-                signatures
-                    .iter()
-                    .try_for_each(|&it| self.checker.on_enforce(self.now, host, chain, it))?;
+                signatures.iter().try_for_each(|&it| self.checker.on_enforce(self.now, cx, it))?;
             }
             Action::Install(installed) => {
                 let batch = &installed.block.batch;

@@ -92,7 +92,7 @@ impl World {
     pub fn enforces(&self, host: HostId, bug: u32) -> bool {
         self.host(host).map(Host::context).is_some_and(|cx| {
             sandbox::shared_signatures(cx.chain, bug).any(|signature| {
-                cx.is_confirmed(signature)
+                cx.enforces(signature)
                     || matches!(cx.chain.signature_state(signature), SignatureState::Ordered(_))
             })
         })

@@ -61,7 +61,7 @@ impl StageTimes {
         // A confirmed signature whose build has since been replaced will never be ordered, so
         // forget it.
         if installed.height == cx.chain.height() {
-            self.enforced_at_us.retain(|&signature, _| cx.is_confirmed(signature));
+            self.enforced_at_us.retain(|&signature, _| cx.enforces(signature));
         }
         logged
     }

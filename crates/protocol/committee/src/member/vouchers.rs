@@ -65,7 +65,37 @@ impl Member {
         if self.vouching.sealers(signature).count() >= cx.chain.committee().quorum()
             && let Some(voucher) = self.vouching.voucher(cx, signature)
         {
+            self.on_voucher(cx, voucher);
+        }
+    }
+
+    /// Whether the pool has a voucher for this signature, so that the member has no use for another host's.
+    pub fn has_voucher(&self, signature: Signature) -> bool {
+        self.pool.has_signature(signature)
+    }
+
+    /// Takes a voucher that this member has made, or that its host has had from any other.
+    pub fn on_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) {
+        if !self.pool.has_fresh(voucher.signature()) {
+            self.unsynced_voucher = Some(voucher.clone());
             self.take_voucher(cx, voucher);
+        }
+    }
+
+    /// Sends the fleet the newest voucher, if its signature is a lone one. That waits for the sync, so that a power cut
+    /// of the whole fleet cannot keep the signature from the log.
+    pub(super) fn send_lone_voucher(&mut self, cx: Context, out: &mut Vec<Output>) {
+        let is_durable =
+            |it: &mut VerifiedVoucher| self.confirmer.durable().contains(&it.signature());
+        let Some(voucher) = self.unsynced_voucher.take_if(is_durable) else { return };
+        // Only a list is carried across a handover. And if the block had to wait, hosts would check a certificate too.
+        if cx.chain.nominees().is_empty()
+            && self.block_pacing.allowed_from <= cx.now
+            && voucher.voucher().stands(cx.chain)
+            && self.confirmer.takes_as_lone(cx, voucher.signature())
+        {
+            self.pool.order_at_once(cx.now, voucher.signature());
+            out.push(Output::Vouched(voucher));
         }
     }
 

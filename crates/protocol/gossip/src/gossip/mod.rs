@@ -1,6 +1,7 @@
 //! [`Gossip`], the crate's entry point, which joins the parts together.
 
 mod pulses;
+mod vouchers;
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,7 @@ use crate::overlay::Overlay;
 use crate::pull::{HeightClaim, PeerKind, Puller, is_long};
 use crate::pulse::{OwnChains, Pulses};
 use crate::repair::Repair;
+use crate::vouchers::Vouchers;
 
 /// One host's part in gossip. It routes each event to the flood, the pulse, the repair and the
 /// puller.
@@ -32,7 +34,10 @@ pub struct Gossip {
     flood: Flood,
     grafts: Grafts,
     held: HeldBlocks,
+    /// Until when the host need not ask its parent again to hold no blocks.
+    hurried_until: Time,
     certificates: Certificates,
+    vouchers: Vouchers,
     pulses: Pulses,
     own_chains: OwnChains,
     repair: Repair,
@@ -54,7 +59,9 @@ impl Gossip {
             flood: Flood::default(),
             grafts: Grafts::default(),
             held: HeldBlocks::default(),
+            hurried_until: Time::ZERO,
             certificates: Certificates::default(),
+            vouchers: Vouchers::new(cx.me.0 as usize),
             pulses: Pulses::default(),
             repair: Repair::new(cx, &mut rng),
             own_chains: OwnChains::new(Digest(rng.random())),
@@ -79,7 +86,9 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) -> Vec<Block> {
         let height = cx.chain.height();
-        if matches!(message, Message::Certificate(_)) || message.pushed().is_some() {
+        if matches!(message, Message::Certificate(_) | Message::Voucher(_))
+            || message.pushed().is_some()
+        {
             self.note_wide_flood(cx, from, &message);
         }
         match message {
@@ -123,6 +132,12 @@ impl Gossip {
             }
             Message::Answer(answer) => self.on_poll_answered(cx, from, answer, out),
             Message::Graft { rank } => self.on_graft(cx, from, rank, out),
+            Message::Voucher(voucher) => self.on_pushed_voucher(cx, from, voucher, out),
+            Message::HandBack(voucher) => out.push(Output::HandedBack(from, voucher)),
+            Message::DoNotHold if self.overlay.leaves.contains(&from) => {
+                self.held.hurry(cx.now, from, out)
+            }
+            Message::DoNotHold => {}
             Message::PullCertificate => out.push(Output::ServeCertificate(from)),
             Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
                 self.certificates.queue_for_check(from, certificate, out)
@@ -178,8 +193,12 @@ impl Gossip {
             && !cx.chain.committee().has(from)
         {
             self.grafts.on_failure(cx.now);
-            if matches!(push, Message::Certificate(it) if it.sequence() == cx.sequence()) {
-                self.certificates.schedule_flood(cx, &self.overlay);
+            match push {
+                Message::Certificate(it) if it.sequence() == cx.sequence() => {
+                    self.certificates.schedule_flood(cx, &self.overlay)
+                }
+                Message::Voucher(it) => self.vouchers.flood_again(cx, it.signature),
+                _ => {}
             }
         }
     }
@@ -217,11 +236,13 @@ impl Gossip {
         self.puller.pull(cx, out);
     }
 
-    /// Whether `message` is a certificate, or a push of the next block, that this host will check.
+    /// Whether `message` is a certificate, a voucher or a push of the next block, that this host will check.
     /// A liar can make this true of only one forgery, because the liar is then shunned.
     pub fn is_news(&self, cx: Context, from: HostId, message: &Message) -> bool {
-        if let Message::Certificate(certificate) = message {
-            return self.will_check(cx, from, certificate);
+        match message {
+            Message::Certificate(certificate) => return self.will_check(cx, from, certificate),
+            Message::Voucher(voucher) => return self.will_check_voucher(cx, from, voucher),
+            _ => {}
         }
         message.pushed() == Some(cx.chain.height().next())
             && self.is_source(cx, from)
@@ -358,6 +379,7 @@ impl Gossip {
         } else {
             let can_wait = |&mut peer: &mut HostId| {
                 self.overlay.leaves.contains(&peer)
+                    && !self.held.is_hurried(cx.now, peer)
                     && !cx.chain.committee().has(peer)
                     && cx.chain.nominees().iter().all(|nominee| nominee.host != peer)
             };
@@ -368,6 +390,7 @@ impl Gossip {
         // telling them.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
         self.pulses.is_check_due = true;
+        self.vouchers.on_progress(cx);
         self.flood.on_installed(
             cx.now + if busy { PAGE_TIME } else { Time::ZERO },
             blocks,
@@ -381,6 +404,7 @@ impl Gossip {
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), overlay_inputs);
             self.flood.progress.on_overlay(&self.overlay);
             self.certificates.progress.on_overlay(&self.overlay);
+            self.vouchers.progress.on_overlay(&self.overlay);
             self.pulses.progress.on_overlay(&self.overlay);
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
@@ -404,6 +428,7 @@ impl Gossip {
         out.push(Output::Send(to, Message::Certificate(newest.clone())));
         self.held.release(out);
         self.certificates.schedule_flood(cx, &self.overlay);
+        self.vouchers.on_progress(cx);
         self.pulses.is_check_due = true;
         // A certificate omits the signatures that the log held at its height, so a host with a
         // shorter log must fetch those blocks. A parent sends those that it has held just after the certificate, so
@@ -472,6 +497,8 @@ impl Gossip {
         self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
         self.certificates.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_certificate(cx, out);
+        self.vouchers.on_tick(cx, &self.overlay, &self.grafts, out);
+        self.vouchers.progress.widen(cx.now, extra, &self.overlay, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, &self.grafts, out);
         }
@@ -484,14 +511,18 @@ impl Gossip {
 
     fn next_widening_or_graft(&self) -> Option<Time> {
         let extra = self.pulses.allowance.extra;
-        let widenings =
-            [self.certificates.progress.next_tick(extra), self.flood.progress.next_tick(extra)];
+        let widenings = [
+            self.certificates.progress.next_tick(extra),
+            self.vouchers.progress.next_tick(extra),
+            self.flood.progress.next_tick(extra),
+        ];
         widenings.into_iter().flatten().chain(self.grafts.next_tick(&self.pulses)).min()
     }
 
     pub fn next_tick(&self, now: Time) -> Time {
         let others = [
             self.certificates.next_tick(),
+            self.vouchers.next_tick(),
             self.flood.next_tick(),
             self.next_widening_or_graft(),
             self.pulses.next_tick(now),

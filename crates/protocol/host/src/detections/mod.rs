@@ -2,7 +2,7 @@
 //!
 //! A captured exploit cannot be recomputed, and any one host can be lost. So [`Reply::Reported`] waits
 //! until the input's signatures are confirmed, which shows that f+1 correct members have synced an input
-//! for each. The wait costs no message, since the certificate reaches every host anyway.
+//! for each. A voucher is not enough for that, since this host may have the only copy.
 //!
 //! | A detector is answered | When | By |
 //! |---|---|---|
@@ -211,6 +211,11 @@ impl Detections {
             && !cx.chain.fleet().is_leaving(cx.me)
             && cx.now >= self.may_leave_until
             && (date >= self.earlier_notice.0 || cx.now >= self.earlier_notice.1)
+    }
+
+    /// Whether a detector waits for a confirmation.
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     pub fn next_tick(&self) -> Option<Time> {

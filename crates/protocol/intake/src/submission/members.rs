@@ -71,7 +71,7 @@ impl Submission {
             && *attempts > u32::from(!self.is_in_storm)
             && lacking.is_empty()
             && refusing.is_empty()
-            && !cx.is_confirmed(self.signature);
+            && !cx.enforces(self.signature);
         self.members = Members {
             due: cx.now + wait + pause,
             asked_at: cx.now,
@@ -106,7 +106,7 @@ impl Submission {
         let longest = if self.is_in_storm { BACKOFF_IN_STORM } else { doubled };
         let pause = longest.max(self.overdue_backoff(cx.now)).mul_f32(rng.random_range(0.5..1.0));
         match self.reports.candidate(cx) {
-            _ if is_adopted && cx.is_confirmed(self.signature) => self.on_confirmed(cx, rng),
+            _ if is_adopted && cx.enforces(self.signature) => self.on_confirmed(cx, rng),
             Some(_) if is_adopted => self.members.stand_by(cx.now + pause),
             Some(candidate) if self.members.is_dropped => self.submit(cx, candidate, out),
             candidate => {
@@ -144,7 +144,7 @@ impl Submission {
         let longest = if self.is_in_storm { BACKOFF_IN_STORM } else { BACKOFF_MAX };
         if self.members.has_been_asked()
             && self.members.due > cx.now + longest
-            && !cx.is_confirmed(self.signature)
+            && !cx.enforces(self.signature)
         {
             self.members.due = cx.now + longest.mul_f32(rng.random());
         }

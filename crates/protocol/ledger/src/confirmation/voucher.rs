@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The seals of 2f+1 members, each of which has checked f+1 reports, seen the bug in its own replay and synced
-/// the candidate. They may have replayed different inputs. No host enforces a signature on a voucher alone.
+/// the candidate. They may have replayed different inputs. A host may enforce the signature on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher {
     pub signature: Signature,
@@ -54,8 +54,15 @@ impl Voucher {
         64 + 32 * self.seals.commitments.len()
     }
 
-    /// Checks that the signature is open, and that the sitting or the outgoing committee has vouched for it. A
-    /// voucher stands across one handover, because the new committee may be unable to make another.
+    /// Whether the log could order the signature on this voucher, if its seals are true. A voucher stands across one
+    /// handover, because the new committee may be unable to make another.
+    pub fn stands(&self, chain: &Chain) -> bool {
+        chain.is_open(self.signature)
+            && chain.ordered_in(self.signature) == self.last_ordered
+            && chain.committee().epoch().0.checked_sub(self.epoch.0).is_some_and(|age| age <= 1)
+    }
+
+    /// Checks that the signature is open, and that the sitting or the outgoing committee has vouched for it.
     pub fn verify(self, chain: &Chain) -> Result<VerifiedVoucher, Rejection> {
         if !chain.is_open(self.signature) || chain.ordered_in(self.signature) != self.last_ordered {
             return Err(Rejection::Inadmissible("the log has moved past it"));
@@ -87,6 +94,10 @@ impl Voucher {
 impl VerifiedVoucher {
     pub fn signature(&self) -> Signature {
         self.0.signature
+    }
+
+    pub fn voucher(&self) -> &Voucher {
+        &self.0
     }
 
     pub fn into_voucher(self) -> Voucher {
