@@ -148,6 +148,7 @@ paths:
                         signers: { $ref: "#/components/schemas/Hosts" }
                         epoch: { type: integer, description: "The signers' epoch, which on a host that is far behind may be later than its log's" }
                         enforced_at_us: { type: [integer, "null"] }
+                        voucher_only: { const: true, description: "The host has the signature's voucher, and no certificate yet" }
   /v1/status:
     get:
       operationId: status

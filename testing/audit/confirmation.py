@@ -57,15 +57,15 @@ def ahead_of_the_log(h):
 
 
 def within_reach(h, event, signatures):
-    """The certificates that the host can have had by then, with their signatures. A member can assemble its own."""
+    """The certificates and vouchers that the host can have had by then, with their signatures. A member can assemble its own."""
     for signature in signatures:
-        for c in h.enforcement.seen.get(signature, []):
+        for c in h.enforcement.seen.get(signature, []) + h.enforcement.vouchers.get(signature, []):
             if c.at <= event["at"] or event["host"] in h.chain.committees[c.epoch]:
                 yield signature, c
 
 
 def confirmed_first(h):
-    """A host enforces a signature only once a certificate for it has crossed the relay."""
+    """A host enforces a signature only once a certificate or a voucher for it has crossed the relay."""
     for event, what, signatures in ahead_of_the_log(h):
         host = event["host"]
         if not any(within_reach(h, event, signatures)) and not killed_with_its_certificate(h, host, event["at"]):
@@ -168,8 +168,9 @@ def on_disk(h, host, signature, before):
 
 
 def kept(h, member, signature, start, end):
-    """Whether the member had shown it before `start`, and cannot have lost it by `end`."""
-    shown = h.enforcement.shown(member, signature)
+    """Whether the member had shown its certificate or its entry before `start`, and cannot have lost it by `end`."""
+    e = h.enforcement
+    shown = min(e.certified.get((member, signature), inf), h.reached(member, e.ordered(signature), 0, ready=False))
     kills = [harm for at, _, _, harm in h.spans[member] if shown <= at <= end and harm["harm"] in RESTARTS]
     return shown <= start and all(on_disk(h, member, signature, harm["end"]) for harm in kills)
 

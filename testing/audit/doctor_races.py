@@ -29,7 +29,9 @@ def signature(p):
 def before_its_entry(p):
     """Leaves every host just started and ready, with the log as it was before a signature that was confirmed first."""
     p.index = min(
-        i for i in p.h.candidates if p.h.entries[i].raw[1:] in p.h.enforcement.listed and p.h.entries[i].fields[0] == 0
+        i
+        for i in p.h.candidates
+        if p.h.entries[i].raw[1:] in p.h.enforcement.listed.keys() & p.h.enforcement.seen and p.h.entries[i].fields[0] == 0
     )
     p.bug, height = min(p.h.bugs[p.index]), p.h.enforcement.seen[signature(p)][-1].entries
     p.drop(lambda event: event["what"] in ("status", "confirmed", "harm", "disk", "commanding"))
@@ -58,6 +60,12 @@ def one_member_confirming_for_all(p):
 @breaks("confirmed_soundly")
 def a_confirmation_by_a_retired_committee(p):
     certify(p, [UNKNOWN], height=p.h.chain.height)
+
+
+@breaks("confirmed_soundly")
+def a_voucher_for_another_bug(p):
+    true = bytes.fromhex(p.h.of["voucher"][0]["voucher"])
+    p.add("voucher", voucher=(true[:5] + bytes([true[5] ^ 1]) + true[6:]).hex())
 
 
 @breaks("lists_grow")

@@ -5,6 +5,7 @@ from collections import defaultdict, namedtuple
 from math import inf
 
 import certificates
+import quorums
 from codec import Invalid, Reader
 
 from services import build_of, name_of
@@ -21,9 +22,14 @@ class Enforcement:
             self.indexes[entry.raw[1:]].append(index)
             self.bugs[self.across_builds(entry.raw[1:])] |= h.bugs[index]
         self.verify_certificates()
+        self.verify_vouchers()
         # For each host and signature, the events in which the host began to list it.
         self.listings, self.listed = defaultdict(list), {}
+        # When each host first listed it on a certificate.
+        self.certified = {}
         for event in h.of["confirmed"]:
+            for signature in map(bytes.fromhex, event.get("certified", event["added"])):
+                self.certified.setdefault((event["host"], signature), event["at"])
             for signature in map(bytes.fromhex, event["added"]):
                 self.listings[event["host"], signature].append(event)
                 self.listed.setdefault(signature, event["at"])
@@ -52,6 +58,22 @@ class Enforcement:
             for member in certificates.signers(c, h.chain.committees[c.epoch]):
                 known[c[:4]].signers.setdefault(member, event["at"])
         self.lists = [(seen, frozenset(key[3])) for key, seen in known.items()]
+
+    def verify_vouchers(self):
+        """`vouchers[signature]` has each sound voucher for it that went to the fleet, from when the relay first carried that."""
+        h, self.vouchers = self.h, defaultdict(list)
+        lengths = {entry.height: index for index, entry in h.entries.items()}
+        for event in h.of["voucher"]:
+            try:
+                v = quorums.read_voucher(r := Reader(bytes.fromhex(event["voucher"])))
+                if r.at != len(r.data) or v.epoch > h.chain.epoch:
+                    raise Invalid("bytes are left over, or it names a committee that never sat")
+                quorums.verify_voucher(v, h.roster.fleet, h.chain.committees[v.epoch], 2 * h.f + 1)
+            except Invalid as why:
+                self.unsound.append(f"host {event['host']} sent a voucher {h.when(event['at'])}: {why}")
+                continue
+            height = Reader(v.last_ordered[1:]).number() if v.last_ordered[0] else 0
+            self.vouchers[v.signature].append(Seen(event["at"], v.epoch, 0, lengths.get(height, 0), {}))
 
     def across_builds(self, signature):
         """The audit's upgrades move no bug, so a bug keeps its name from one build to the next."""

@@ -241,25 +241,32 @@ class Fleet:
                     self.note("status", host=host, sent=answer["sent"], **shown)
                 self.status[host] = {**reply, "process": process, "asked": answer["sent"]}
                 if process is not listed_by:
-                    listed, listed_by, listed_for = set(), process, None
-                if listed_for != (now := (reply["unordered"], reply["height"])):
+                    listed, listed_by, listed_for = {}, process, None
+                if listed_for != (now := (reply["unordered"], reply["height"])) or any(listed.values()):
                     if (found := await self.read_confirmed(host, process, answer, listed)) is not None:
                         listed, listed_for = found, now
             await asyncio.sleep(0.1)
 
     async def read_confirmed(self, host, process, status, before):
-        """Notes how the signatures that the host enforces ahead of its log have changed, and returns them."""
-        listed, sent = set(), time.time()
+        """Notes how the signatures that the host enforces ahead of its log have changed.
+
+        Returns them, each with whether the host has only its voucher.
+        """
+        listed, sent = {}, time.time()
         if status["reply"]["unordered"]:
             if (answer := await self.request(host, "/v1/confirmed"))["code"] != 200:
                 return None
-            listed = {number(found["build"]).hex() + found["bug"] for found in answer["reply"]["signatures"]}
-            if before - listed:
+            listed = {
+                number(found["build"]).hex() + found["bug"]: found.get("voucher_only", False)
+                for found in answer["reply"]["signatures"]
+            }
+            if before.keys() - listed:
                 status = await self.request(host, "/v1/status")
         if status["code"] != 200 or process is None or self.processes.get(host) is not process:
             return None
         if listed != before:
-            changes = {"added": sorted(listed - before), "gone": sorted(before - listed)}
+            changes = {"added": sorted(listed.keys() - before), "gone": sorted(before.keys() - listed)}
+            changes["certified"] = sorted(it for it in listed if not listed[it] and before.get(it, True))
             self.note("confirmed", host=host, sent=sent, height=status["reply"]["height"], **changes)
         return listed
 

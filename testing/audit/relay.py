@@ -76,7 +76,8 @@ class Network:
         for file in self.tapped:
             start = file.tell()
             while (line := file.readline()).endswith("}\n"):
-                self.recorded[bytes.fromhex(json.loads(line[line.rindex('{"what"') :])["certificate"])] = True
+                if certificate := json.loads(line[line.rindex('{"what"') :]).get("certificate"):
+                    self.recorded[bytes.fromhex(certificate)] = True
                 start = file.tell()
             file.seek(start)
         return list(self.recorded)

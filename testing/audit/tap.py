@@ -1,4 +1,4 @@
-"""Reads the hosts' datagrams inside the relay. It records certificates, and drops the messages that a rule names."""
+"""Reads the hosts' datagrams inside the relay. It records certificates and vouchers, and drops the messages that a rule names."""
 
 import json
 import struct
@@ -10,6 +10,7 @@ import certificates
 from blocks import ACCEPT, ADD_BUILD, COMMAND, RETIRE_BUILDS, read_entry, read_vote
 from codec import Invalid, Reader
 from link import OPERATOR, SHARD_MAX, Link, shard_count
+from quorums import VOUCHER_MESSAGE
 
 BALLOT, POLKA, SUBMIT = b"\2\0", b"\2\1", b"\5"
 LARGE_BATCH = 65
@@ -20,7 +21,7 @@ class Drop(IntEnum):
     """Dropping the precommits for a block leaves every member locked on it, and the block uncertified."""
 
     NOTHING = 0
-    VOTES = 1  # And certificates, to the network's victims.
+    VOTES = 1  # And certificates and vouchers, to the network's victims.
     LARGE_PREVOTES = 2
     LARGE_PRECOMMITS = 3
     HANDOVER_PRECOMMITS = 4
@@ -72,6 +73,10 @@ class Tap:
     def reads(self, rule, sender, host, message):
         if message.startswith(certificates.MESSAGE):
             self.record(sender, message[2:])
+        elif message.startswith(VOUCHER_MESSAGE) and message not in self.seen:
+            self.seen.add(message)
+            event = {"what": "voucher", "at": round(time.time(), 4), "host": sender, "voucher": message[2:].hex()}
+            print(json.dumps(event, separators=(",", ":")), file=self.file)
         if rule and self.drops(rule, sender, host, message):
             self.network.dropped.value = True
             return False
@@ -92,7 +97,7 @@ class Tap:
             print(json.dumps(event, separators=(",", ":")), file=self.file)
 
     def drops(self, rule, sender, host, message):
-        if rule in (Drop.VOTES, Drop.CERTIFICATES) and message.startswith(certificates.MESSAGE):
+        if rule in (Drop.VOTES, Drop.CERTIFICATES) and message.startswith((certificates.MESSAGE, VOUCHER_MESSAGE)):
             return self.network.victim[host]
         if rule == Drop.VOTES:
             return message.startswith((BALLOT, POLKA))

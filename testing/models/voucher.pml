@@ -9,7 +9,7 @@
  *   - f+1 correct members have the candidate on their disks;
  *   - if the traitor falls silent, every correct member can still come to seal the signature.
  *
- * ONE_TRIP lets a host enforce on the voucher itself, which fails the last of these.
+ * ONE_TRIP lets a host enforce on the voucher itself, which fails the last of these. `hand_back` shows what mends that.
  */
 #define ALL 7
 #define ME (1 << _pid)

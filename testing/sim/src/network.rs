@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use cordon_host::{Message, committee};
+use cordon_host::{Message, committee, gossip};
 use cordon_ledger::{Entry, Phase, Time};
 use rand::RngExt;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -35,6 +35,8 @@ pub(crate) struct Network {
     pub cuts: Vec<[FxHashSet<usize>; 2]>,
     /// The links that delay everything by this much more.
     pub slow: Vec<([FxHashSet<usize>; 2], Time)>,
+    /// Whether it loses each voucher that is pushed or handed back, under any conditions.
+    pub loses_vouchers: bool,
     pub round_trip: Time,
     pub datacenters: u8,
     /// Whether the datacenters stand in a ring, with a whole round trip between opposite ones.
@@ -112,6 +114,9 @@ impl Network {
             Message::Committee(committee::Message::Proof(Entry::Signature(it), _)) => {
                 return self.network_conditions.loses_candidate.map(sandbox::signature)
                     == Some(*it);
+            }
+            Message::Gossip(gossip::Message::Voucher(_) | gossip::Message::HandBack(_)) => {
+                return self.loses_vouchers;
             }
             _ if self.network_conditions.blind_spots == 0.0 => return false,
             Message::Committee(committee::Message::Ballot(ballot)) => {

@@ -110,6 +110,10 @@ impl Certificates {
     /// that were waiting.
     pub fn schedule_flood(&mut self, cx: Context, overlay: &Overlay) {
         self.is_unsent = true;
+        self.drop_copies(cx, overlay);
+    }
+
+    pub fn drop_copies(&mut self, cx: Context, overlay: &Overlay) {
         let copies =
             self.waiting.extract_if(.., |(_, waiting)| waiting.sequence() <= cx.sequence());
         for (peer, copy) in copies.collect::<Vec<_>>() {

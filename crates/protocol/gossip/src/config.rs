@@ -275,7 +275,7 @@ pub const VOUCHER_BURST: Time = VOUCHER_COST;
 /// A host enforces this many signatures on vouchers alone. Any more wait for their certificate or block.
 pub const VOUCHERS_HELD_MAX: usize = 4;
 
-/// A voucher's block or certificate comes within half a second, and may then be held for a slot. After this long the
+/// A voucher's certificate comes within half a second, and may then be held for a slot. After this long the
 /// host hands the voucher back.
 pub const HAND_BACK_AFTER: Time = Time::from_millis(1500);
 
@@ -285,5 +285,5 @@ pub const HAND_BACK_EVERY: Time = Time::from_secs(1);
 /// A member checks one hand-back in this time at most, which takes about 2% of a core.
 pub const HAND_BACK_CHECK_COST: Time = Time::from_millis(20);
 
-/// A branch holds no block back from a leaf for this long after the leaf has asked.
+/// A branch holds nothing back from a leaf for this long after the leaf has asked.
 pub const NO_HOLD_FOR: Time = Time::from_secs(1);

@@ -6,7 +6,7 @@
 //! 1. **Push.** Members send to a few hosts in every datacenter, and a tree carries the message on
 //!    to every host.
 //! 2. **Flood.** Each host passes the message to one near neighbour, to six if the tree has lately failed nearby, or
-//!    to all 16 if it has failed here. So a bad relay delays nobody. A block that only orders confirmed signatures is not flooded.
+//!    to all 16 if it has failed here. So a bad relay delays nobody. A block or a certificate whose signatures are enforced already is not flooded.
 //! 3. **Pulse.** Twice a second, f+1 members' sealed progress goes down the tree too. It also tells a
 //!    host whether it is current.
 //! 4. **Repair.** A host whose pulse is late asks its neighbours to push to it. It then polls members and
@@ -31,7 +31,7 @@ mod config;
 mod flood;
 mod gossip;
 mod graft;
-mod held_blocks;
+mod held;
 mod message;
 mod output;
 mod overlay;

@@ -52,7 +52,7 @@ pub enum Message {
     Voucher(Voucher),
     /// Gives a member a voucher that the sender enforces, and for which no certificate or block has come.
     HandBack(Voucher),
-    /// Asks the sender's parent to send it each block at once, for a while.
+    /// Asks the sender's parent to send it each certificate and block at once, for a while.
     DoNotHold,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A voucher has the seals of 2f+1 members that have replayed the bug, and is ready one trip before a certificate of
 //! confirmation could be. It travels as a certificate does. No pulse counts it, so a host that misses one gets the
-//! signature from the block or the certificate that follows.
+//! signature from the certificate that follows.
 //!
 //! Traitors can complete a voucher in secret, and show it only to some hosts. So a host *hands back* each voucher that
 //! nothing follows, until a member has taken it. `docs/safety.md` has the argument, in section 9.
@@ -36,11 +36,12 @@ pub(crate) struct Vouchers {
     /// As a member, the time that is left for checking hand-backs, and the hosts that have sent a false one in this
     /// term. The fleet's size bounds those.
     hand_back_checks: RateLimiter,
-    forgers: (Epoch, BTreeSet<HostId>),
+    forgers: BTreeSet<HostId>,
+    epoch: Epoch,
 }
 
 impl Vouchers {
-    pub fn new(turn: usize) -> Self {
+    pub fn new(cx: Context) -> Self {
         Self {
             progress: NeighbourProgress::default(),
             taken: 0,
@@ -48,9 +49,10 @@ impl Vouchers {
             unsent: None,
             allowance: RateLimiter::new(VOUCHER_BURST),
             hand_back_at: None,
-            turn,
+            turn: cx.me.0 as usize,
             hand_back_checks: RateLimiter::new(Time::ZERO),
-            forgers: Default::default(),
+            forgers: BTreeSet::new(),
+            epoch: cx.chain.committee().epoch(),
         }
     }
 
@@ -87,20 +89,20 @@ impl Vouchers {
     /// Whether a member may check a hand-back from this host now. Any host may send one, so liars get one check each
     /// in a term, and all of them together a small share of the member's time.
     pub fn admits_hand_back(&mut self, cx: Context, from: HostId) -> bool {
-        let epoch = cx.chain.committee().epoch();
-        if self.forgers.0 != epoch {
-            self.forgers = (epoch, BTreeSet::new());
-        }
-        !self.forgers.1.contains(&from) && self.hand_back_checks.admit(cx.now, HAND_BACK_CHECK_COST)
+        !self.forgers.contains(&from) && self.hand_back_checks.admit(cx.now, HAND_BACK_CHECK_COST)
     }
 
     pub fn on_false_hand_back(&mut self, from: HostId) {
-        self.forgers.1.insert(from);
+        self.forgers.insert(from);
     }
 
-    /// The host has a new block or certificate, which may have left nothing to hand back.
+    /// The host has a new block or certificate, which may have left nothing to hand back, or begun a term.
     pub fn on_progress(&mut self, cx: Context) {
         self.hand_back_at.take_if(|_| cx.confirmed.vouchers(cx.chain).next().is_none());
+        if std::mem::replace(&mut self.epoch, cx.chain.committee().epoch()) != self.epoch {
+            self.forgers.clear();
+            self.hand_back_at = self.hand_back_at.map(|_| cx.now);
+        }
     }
 
     pub fn on_tick(
@@ -115,12 +117,16 @@ impl Vouchers {
             self.progress.flood(cx.now, (overlay, grafts), news, out);
         }
         if self.hand_back_at.take_if(|at| *at <= cx.now).is_some() {
-            // Each voucher goes to every seat in turn, so it finds a correct member within f+1 tries.
-            let members = cx.chain.committee().members();
-            self.turn = (self.turn + 1) % members.len();
+            let committee = cx.chain.committee();
+            self.turn = (self.turn + 1) % committee.size();
             for voucher in cx.confirmed.vouchers(cx.chain) {
+                // The seats take turns, so the voucher finds a correct member within f+1 tries. One that the next
+                // handover would end goes to that many at once.
+                let count =
+                    if voucher.epoch < committee.epoch() { committee.weak_quorum() } else { 1 };
+                let seats = committee.members().iter().cycle().skip(self.turn).take(count);
                 let message = Message::HandBack(voucher.clone());
-                out.push(Output::Send(vec![members[self.turn].host], message));
+                out.push(Output::Send(seats.map(|it| it.host).collect(), message));
                 self.hand_back_at = Some(cx.now + HAND_BACK_EVERY);
             }
         }

@@ -16,6 +16,7 @@ fn restart_among_traitors(seats: u8, fakes: u32) -> Result<Time, Broken> {
     let (&restarted, others) = correct.split_first().expect("2f+1");
     traitors.iter().for_each(|&traitor| world.corrupt(traitor));
     world.set_tactics(Tactics { false_unordered: fakes, ..Tactics::default() });
+    world.lose_vouchers();
     world.crash(restarted);
     traitors
         .iter()
@@ -27,11 +28,17 @@ fn restart_among_traitors(seats: u8, fakes: u32) -> Result<Time, Broken> {
     world.set_network_conditions(lossy);
     world.start(restarted)?;
     world.run_for(ms(3000))?;
-    assert!(world.confirmed_at(1).is_none() && !world.is_whole_member(restarted), "the set-up");
+    let is_confirmed = |world: &World| {
+        let has_it = |host: &cordon_host::Host| {
+            host.context().sequence().number > 0 || host.chain().height() > Height(0)
+        };
+        others.iter().filter_map(|&it| world.host(it)).any(has_it)
+    };
+    assert!(!is_confirmed(&world) && !world.is_whole_member(restarted), "the set-up");
 
     world.set_network_conditions(NetworkConditions::default());
     let began = world.now();
-    world.expect("confirmed", ms(10_000), |world| world.confirmed_at(1).is_some())?;
+    world.expect("confirmed", ms(10_000), is_confirmed)?;
     let took = world.now() - began;
     world.expect("it is whole", ms(10_000), |world| world.is_whole_member(restarted))?;
     Ok(took)

@@ -60,7 +60,7 @@ fn three_signers_that_are_wiped_in_turn_keep_the_signature() -> Verdict {
         world.stop_ordering();
         for bug in [2, 3] {
             [a, b, c, d].into_iter().for_each(|it| pool(&mut world, it, bug));
-            world.expect("enforced", ms(5000), |world| world.all_enforce(bug))?;
+            world.expect("enforced", ms(5000), |world| world.all_have_certificate(bug))?;
         }
         assert!(world.all_enforce(1), "seed {seed}: hosts lack a confirmed signature");
     }

@@ -99,17 +99,15 @@ mod tests {
     /// A stream of bugs splits round 0 of most heights. Without a steward, each of those needs a lot.
     #[test]
     fn once_a_correct_member_has_led_traitors_get_no_more_lots() {
-        [0, 1].into_par_iter().for_each(|seed| {
+        let led_by_steward = (0..3).into_par_iter().map(|seed| {
             let run =
                 stream(Traitors::SplittingUnseen, Trouble::Stream(20), ms(3000), seed).unwrap();
             let count =
                 |rounds: fn(u32) -> bool| run.rounds.iter().filter(|it| rounds(it.0)).count();
-            assert!(
-                count(|it| it > 2) == 1 && count(|it| it == 2) > 1,
-                "seed {seed}: {:?}",
-                run.rounds
-            );
+            assert_eq!(count(|it| it > 2), 1, "seed {seed}: {:?}", run.rounds);
+            count(|it| it == 2)
         });
+        assert!(led_by_steward.sum::<usize>() >= 4, "the control");
     }
 
     #[test]

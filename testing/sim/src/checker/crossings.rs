@@ -45,17 +45,23 @@ impl Checker {
         })
     }
 
-    /// A running host must go on enforcing each signature until its log has that signature.
+    /// A running host must go on enforcing each signature until its log has that signature. It may give up a voucher
+    /// that no correct member has had, once no committee could order it.
     pub fn check_still_enforced(&mut self, host: HostId, cx: Context) -> Verdict {
-        let host_state = self.host_state(host);
         let mut unordered = BTreeMap::new();
-        for (&signature, &since) in &host_state.enforcing {
+        for (signature, since) in std::mem::take(&mut self.host_state(host).enforcing) {
+            let epoch = self.confirmations.only_shown(signature);
+            if epoch.is_some_and(|it| it.0 + 1 < cx.chain.committee().epoch().0)
+                && !cx.enforces(signature)
+            {
+                continue;
+            }
             unordered.extend(follow(cx, (signature, since)).map_err(|()| {
                 let (bug, height) = (sandbox::number(signature), cx.chain.height());
                 Promise::Durable.broken(format!("h{host} stopped enforcing bug {bug} at #{height}"))
             })?);
         }
-        host_state.enforcing = unordered;
+        self.host_state(host).enforcing = unordered;
         Ok(())
     }
 }

@@ -161,7 +161,7 @@ impl World {
     fn check_seen(&self, host: HostId, seen: Seen) -> Verdict {
         match seen {
             Seen::Enforced(it) => Promise::Certified
-                .holds(self.checker.confirmations.certifiable.contains_key(&it), || {
+                .holds(self.checker.has_quorum_of_replays(it), || {
                     format!("h{host} enforces bug {}, which is not confirmed", sandbox::number(it))
                 }),
             Seen::Installed(height, batch) => {

@@ -130,7 +130,7 @@ impl World {
         self.transmit(at, to, &encode(&message));
         self.answer_from_false_log(self.machines[at].host, to, &message);
         self.answer_with_false_committee(self.machines[at].host, to, &message);
-        self.react_to_preimage(self.machines[at].host, &message);
+        self.react_to_secret(self.machines[at].host, &message);
         if news {
             self.react_to_seal(at, &message);
         }

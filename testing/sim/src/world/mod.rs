@@ -80,6 +80,7 @@ impl World {
                 slow: Vec::new(),
                 round_trip: plan.round_trip,
                 datacenters: plan.datacenters,
+                loses_vouchers: false,
                 is_ring: false,
                 salt: rng.random(),
             },

@@ -104,10 +104,23 @@ impl World {
         self.chain().fleet().hosts().filter(running).all(|host| self.enforces(host, bug))
     }
 
+    /// Whether every honest host that is running has a certificate for the bug, which a voucher may come before.
+    pub fn all_have_certificate(&self, bug: u32) -> bool {
+        let honest = self.chain().fleet().hosts().filter(|&host| self.is_honest(host));
+        honest
+            .filter_map(|it| self.host(it))
+            .all(|it| it.context().is_confirmed(sandbox::signature(bug)))
+    }
+
     /// Whether the log has every detection whose detector was told that it was safe, and every signature
-    /// that any honest host has enforced.
+    /// that any honest host has enforced. One that hosts had only from traitors' vouchers is owed while any still enforces it.
     pub fn owes_nothing(&self) -> bool {
-        let enforced = self.checker.confirmations.enforced.keys();
+        let is_owed = |&&it: &&Signature| {
+            let enforces = |host| self.is_honest(host) && self.enforces(host, sandbox::number(it));
+            self.checker.confirmations.only_shown(it).is_none()
+                || self.hosts().into_iter().any(enforces)
+        };
+        let enforced = self.checker.confirmations.enforced.keys().filter(is_owed);
         let detected = self.checker.owed.iter().map(|&(_, bug)| bug);
         detected.chain(enforced.map(|&it| sandbox::number(it))).all(|bug| self.is_certified(bug))
     }

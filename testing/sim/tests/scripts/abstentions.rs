@@ -50,7 +50,10 @@ fn no_split_of_the_correct_members_holds_up_another_signature_or_a_rotation() ->
         silence_traitors(&mut world);
         meets_the_deadlines(&mut world, 2)?;
         world.run_for(ms(2000))?;
-        let is_enforced = world.hosts().into_iter().any(|host| world.enforces(host, RACY));
+        let is_enforced = world
+            .hosts()
+            .into_iter()
+            .any(|host| world.is_honest(host) && world.enforces(host, RACY));
         assert_eq!(is_enforced, world.is_certified(RACY), "{abstainers} abstain, moment {moment}");
         rotate(&mut world)?;
         catch_up(&mut world, ms(5000))?;

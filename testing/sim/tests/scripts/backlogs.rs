@@ -30,7 +30,7 @@ fn a_backlog_of_signatures_does_not_starve_a_revocation() -> Verdict {
     })
 }
 
-/// The most signatures that the detector ever enforces ahead of its log and its newest certificate lacks.
+/// The most signatures that the detector ever has on a certificate and that its newest certificate lacks.
 fn most_unlisted(seed: u64, command: fn(&World) -> Command) -> Result<usize, Broken> {
     const BUGS: u32 = 400;
     let mut world = fleet(Plan { eligible: 20, ..Plan::new(7, seed) })?;
@@ -52,7 +52,10 @@ fn most_unlisted(seed: u64, command: fn(&World) -> Command) -> Result<usize, Bro
         let cx = world.host(detector).unwrap().context();
         let newest = &cx.confirmed.newest(cx.chain).unwrap().confirmation;
         if newest.height <= cx.chain.height() {
-            let lacking = cx.confirmed.iter(cx.chain).filter(|(it, _)| !newest.contains(*it));
+            let lacking = cx
+                .confirmed
+                .iter(cx.chain)
+                .filter(|&(it, _)| cx.is_confirmed(it) && !newest.contains(it));
             most = most.max(lacking.count());
         }
     }

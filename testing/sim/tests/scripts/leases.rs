@@ -9,10 +9,9 @@ fn not_ready(world: &World, host: HostId) -> Option<NotReady> {
     world.host(host).expect("it runs").not_ready_because()
 }
 
-/// Watches the hosts from 5 s after the confirmation of bug 1.
-fn none_is_ready_without_it(world: &mut World) -> Verdict {
-    world
-        .run_for((world.confirmed_at(1).expect("it is") + ms(5000)).saturating_sub(world.now()))?;
+/// Watches the hosts from 5 s after bug 1 was `confirmed`.
+fn none_is_ready_without_it(world: &mut World, confirmed: Time) -> Verdict {
+    world.run_for((confirmed + ms(5000)).saturating_sub(world.now()))?;
     for _ in 0..100 {
         for host in world.hosts() {
             assert!(world.enforces(host, 1) || not_ready(world, host).is_some(), "h{host}");
@@ -39,7 +38,8 @@ fn members_that_restart_behind_a_slow_link_do_not_stretch_a_lease() -> Verdict {
     world.isolate(&site[1..]);
     world.detect(ordinary[1], 1);
     world.expect("confirmed", PATIENCE, |world| world.confirmed_at(1).is_some())?;
-    none_is_ready_without_it(&mut world)
+    let confirmed = world.now();
+    none_is_ready_without_it(&mut world, confirmed)
 }
 
 #[test]
@@ -48,16 +48,20 @@ fn members_vouch_for_nobody_while_one_that_is_cut_off_may_have_their_certificate
         let mut world = fleet(Plan::new(4, seed))?;
         world.run_for(ms(2000 + 100 * seed))?;
         let (members, ordinary) = (world.members(), world.ordinary());
+        world.lose_vouchers();
         world.set_disk(members[1], DiskFault::Full, ms(4));
         world.slow_down(&members[2..], &members[..1], ms(600));
         world.detect(ordinary[0], 1);
         world.run_for(ms(500))?;
         world.isolate(&[members[0], ordinary[0]]);
-        world.expect("confirmed", ms(2000), |world| world.enforces(ordinary[0], 1))?;
+        let has_certificate =
+            |it: &World| it.host(members[0]).unwrap().context().sequence().number > 0;
+        world.expect("confirmed", ms(2000), has_certificate)?;
+        let confirmed = world.now();
         world.run_for(ms(3000))?;
         world.lose_disk(ordinary[1], Loss::Empty, false);
         world.start(ordinary[1])?;
-        none_is_ready_without_it(&mut world)?;
+        none_is_ready_without_it(&mut world, confirmed)?;
         assert_eq!(
             not_ready(&world, ordinary[2]),
             Some(NotReady::NoQuorum),

@@ -58,6 +58,7 @@ fn a_member_that_has_forgotten_a_precommit_says_so_and_sits_out_that_height() ->
         let ([a, b, c, d], ordinary) = (world.members().try_into().unwrap(), world.ordinary());
 
         // Only b gets bug 2. Its prevote reaches a and c.
+        world.lose_vouchers();
         connect_only(world, &[(&ordinary, &[b]), (&[b], &ordinary), (&[b], &[a, c])]);
         world.detect(ordinary[0], 2);
         world.lend_voucher(b, 2);

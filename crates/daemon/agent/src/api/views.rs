@@ -273,6 +273,9 @@ struct ConfirmedSignature {
     signers: Vec<HostId>,
     epoch: Epoch,
     enforced_at_us: Option<u64>,
+    /// The host has the signature's voucher, and no certificate yet.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    voucher_only: bool,
 }
 
 /// The signatures that this host enforces, and that are not in its log yet.
@@ -288,6 +291,7 @@ pub(crate) fn confirmed(agent: &Agent) -> ConfirmedList {
             signers: signers.to_vec(),
             epoch: confirmed.epoch_of(signature)?,
             enforced_at_us: stage_times.enforced_at_us(signature),
+            voucher_only: !confirmed.has(chain, signature),
         })
     });
     ConfirmedList { signatures: signatures.collect() }

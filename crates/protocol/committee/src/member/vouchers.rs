@@ -88,13 +88,8 @@ impl Member {
         let is_durable =
             |it: &mut VerifiedVoucher| self.confirmer.durable().contains(&it.signature());
         let Some(voucher) = self.unsynced_voucher.take_if(is_durable) else { return };
-        // Only a list is carried across a handover. And if the block had to wait, hosts would check a certificate too.
-        if cx.chain.nominees().is_empty()
-            && self.block_pacing.allowed_from <= cx.now
-            && voucher.voucher().stands(cx.chain)
-            && self.confirmer.takes_as_lone(cx, voucher.signature())
-        {
-            self.pool.order_at_once(cx.now, voucher.signature());
+        // Only what is in a list is sure to be carried across a handover.
+        if cx.chain.nominees().is_empty() && self.confirmer.is_lone(cx, voucher.signature()) {
             out.push(Output::Vouched(voucher));
         }
     }

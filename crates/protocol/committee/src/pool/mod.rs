@@ -337,13 +337,6 @@ impl Pool {
         self.due(cx).any(|entry| self.checked[entry].since.next() < cx.chain.height())
     }
 
-    /// Makes a lone signature reason enough to start a height now.
-    pub fn order_at_once(&mut self, now: Time, signature: Signature) {
-        if let Some(pooled) = self.checked.get_mut(&Entry::Signature(signature)) {
-            (pooled.due, self.signatures_due) = (now, Some(now));
-        }
-    }
-
     /// Until when round 0 should wait, if it should. It waits only while the pool does not fill a block
     /// and no other kind of entry is due. `earliest_start` is what the pacing of blocks allows.
     pub fn signatures_wait(&self, cx: Context, earliest_start: Time) -> Option<Time> {

@@ -16,7 +16,7 @@ use crate::config::{
 };
 use crate::flood::Flood;
 use crate::graft::Grafts;
-use crate::held_blocks::HeldBlocks;
+use crate::held::Held;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -33,7 +33,7 @@ pub struct Gossip {
     derived_at: (Epoch, u64),
     flood: Flood,
     grafts: Grafts,
-    held: HeldBlocks,
+    held: Held,
     /// Until when the host need not ask its parent again to hold no blocks.
     hurried_until: Time,
     certificates: Certificates,
@@ -58,10 +58,10 @@ impl Gossip {
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().changes()),
             flood: Flood::default(),
             grafts: Grafts::default(),
-            held: HeldBlocks::default(),
+            held: Held::default(),
             hurried_until: Time::ZERO,
             certificates: Certificates::default(),
-            vouchers: Vouchers::new(cx.me.0 as usize),
+            vouchers: Vouchers::new(cx),
             pulses: Pulses::default(),
             repair: Repair::new(cx, &mut rng),
             own_chains: OwnChains::new(Digest(rng.random())),
@@ -377,13 +377,7 @@ impl Gossip {
         if is_urgent {
             self.held.release(out);
         } else {
-            let can_wait = |&mut peer: &mut HostId| {
-                self.overlay.leaves.contains(&peer)
-                    && !self.held.is_hurried(cx.now, peer)
-                    && !cx.chain.committee().has(peer)
-                    && cx.chain.nominees().iter().all(|nominee| nominee.host != peer)
-            };
-            self.held.hold(to.extract_if(.., can_wait).collect(), message.clone(), out);
+            self.held.hold(cx, &self.overlay, (&mut to, &message), out);
         }
         out.push(Output::Send(to, message));
         // A host in the middle of a catch-up is too busy to serve its neighbours, so it delays
@@ -416,8 +410,14 @@ impl Gossip {
     }
 
     /// Passes on a newer certificate that the host has accepted. `from` is its sender, or `None` if
-    /// this host made the certificate itself.
-    pub fn on_certificate(&mut self, cx: Context, from: Option<HostId>, out: &mut Vec<Output>) {
+    /// this host made the certificate itself. It is urgent unless it only follows a voucher that the host has passed on.
+    pub fn on_certificate(
+        &mut self,
+        cx: Context,
+        from: Option<HostId>,
+        is_urgent: bool,
+        out: &mut Vec<Output>,
+    ) {
         let Some(newest) = cx.confirmed.newest(cx.chain) else { return };
         let mut to = self.push_targets(cx, from);
         for &peer in to.iter().chain(&from) {
@@ -425,9 +425,18 @@ impl Gossip {
         }
         // Members go last, because they have most likely made the certificate themselves.
         to.sort_by_key(|&peer| cx.chain.committee().has(peer));
-        out.push(Output::Send(to, Message::Certificate(newest.clone())));
-        self.held.release(out);
-        self.certificates.schedule_flood(cx, &self.overlay);
+        let message = Message::Certificate(newest.clone());
+        if is_urgent {
+            out.push(Output::Send(to, message));
+            self.held.release(out);
+            self.certificates.schedule_flood(cx, &self.overlay);
+        } else {
+            self.certificates.drop_copies(cx, &self.overlay);
+            self.held.hold(cx, &self.overlay, (&mut to, &message), out);
+            let grafted = self.grafts.granted(cx.now);
+            to.extend(self.certificates.progress.tell(&grafted, newest.sequence()));
+            out.push(Output::Send(to, message));
+        }
         self.vouchers.on_progress(cx);
         self.pulses.is_check_due = true;
         // A certificate omits the signatures that the log held at its height, so a host with a

@@ -37,7 +37,7 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) {
         self.vouchers.on_taken(cx.now, voucher.clone());
-        // The other members make their own, or fetch it when this one votes.
+        // The other members make their own, or fetch it when they get this one's list.
         let mut to = self.push_targets(cx, from.or(Some(cx.me)));
         for &peer in to.iter().chain(&from) {
             self.vouchers.note_peer_has(&self.overlay, peer, voucher.signature);
@@ -55,8 +55,8 @@ impl Gossip {
         self.vouchers.on_false_hand_back(from);
     }
 
-    /// A detector waits for the block that follows a voucher, so the host's parent is not to hold that back.
-    pub fn hurry_blocks(&mut self, cx: Context, out: &mut Vec<Output>) {
+    /// A detector waits for the certificate that follows a voucher, so the host's parent is not to hold that back.
+    pub fn hurry_parent(&mut self, cx: Context, out: &mut Vec<Output>) {
         if self.hurried_until <= cx.now && self.overlay.leaves.is_empty() {
             self.hurried_until = cx.now + NO_HOLD_FOR / 2;
             out.extend(self.overlay.parent.map(|it| Output::Send(vec![it], Message::DoNotHold)));

@@ -6,7 +6,7 @@
 //! say so reveals nothing. Anyone can hash a preimage into those of earlier slots, and these only say less.
 //!
 //! Each chain stands for one amount of progress, its *level*. The levels foresee the usual course of lone signatures,
-//! which is one block for each, so those need no new seal. Nor does one certificate. For any other course the member falls back on
+//! which is a certificate and then a block, so those need no new seal. For any other course the member falls back on
 //! sealed beats, until its progress comes to rest.
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ use crate::config::{CHAIN_LEVELS, CHAIN_SLOTS, PREIMAGE_LAG, SLOT_MS};
 pub struct ChainEnds {
     /// The slot for which the preimages of the ends stand.
     pub first_slot: u64,
-    /// The progress of level 0. Level 2b + c has b more blocks, and c more certificates, which is 0 or 1.
+    /// The progress of level 0. Each odd level has one more certificate, and each even level one more block.
     pub height: Height,
     pub number: u64,
     pub ends: [Preimage; CHAIN_LEVELS],
@@ -38,13 +38,13 @@ impl ChainEnds {
     /// The level whose chain has a preimage for all that `beat` says.
     fn level_of<P>(&self, beat: &Beat<P>) -> Option<usize> {
         let blocks = beat.height.0.checked_sub(self.height.0)?;
-        let certificates = beat.number.checked_sub(self.number)?;
-        let fits = certificates <= 1
+        let unordered = beat.number.checked_sub(self.number)?.checked_sub(blocks)?;
+        let fits = unordered <= 1
             && blocks < CHAIN_LEVELS as u64 / 2
             && beat.slot().checked_sub(self.first_slot)? < CHAIN_SLOTS
             && beat.clock.is_multiple_of(SLOT_MS)
             && beat.lag == PREIMAGE_LAG;
-        fits.then(|| (2 * blocks + certificates) as usize)
+        fits.then(|| (2 * blocks + unordered) as usize)
     }
 
     /// Whether the preimage in `beat` hashes to the end of its chain.

@@ -74,7 +74,8 @@ fn a_certificate_is_flooded_narrowly_where_the_tree_works() {
 }
 
 #[test]
-fn a_lone_signature_brings_most_hosts_two_copies_of_its_certificate_and_one_of_its_block() {
+fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_and_one_of_its_certificate_and_block()
+ {
     let mut world = World::start(&genesis(1200, HOUR), |_| true);
     world.outbreak(&input(1, 1, 100));
     world.run(ms(35_000));
@@ -84,7 +85,7 @@ fn a_lone_signature_brings_most_hosts_two_copies_of_its_certificate_and_one_of_i
     assert!(world.hosts.keys().all(|&host| world.enforces(host, 2)));
     let mut received = Vec::from_iter(world.ordinary().iter().map(|it| world.received[it]));
     received.sort_unstable();
-    assert_eq!(received[received.len() / 2], 3 + 4, "four of them are pulses");
+    assert_eq!(received[received.len() / 2], 4 + 4, "four of them are pulses");
 }
 
 /// No graft has warned the hosts, and the next pulse would come too late.
@@ -120,7 +121,7 @@ fn a_leaf_floods_its_other_neighbours_only_once_its_parents_copy_is_overdue() {
         let sent = Rc::new(RefCell::new(0));
         let seen = sent.clone();
         record(&mut world, move |_, _, to, from, message| {
-            let is_copy = matches!(message, gossip::Message::Certificate(_));
+            let is_copy = matches!(message, gossip::Message::Voucher(_));
             *seen.borrow_mut() += usize::from(is_copy && (from, to) == (leaf, neighbour));
         });
         world.run(ms(8000));

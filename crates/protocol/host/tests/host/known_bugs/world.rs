@@ -265,8 +265,10 @@ impl World {
     /// Sends a message once `after` has passed.
     pub fn send(&mut self, from: HostId, to: HostId, after: Time, message: Message) {
         let is_member = |host| self.genesis.committee().has(host);
-        self.certificates_sent +=
-            usize::from(matches!(message, Message::Gossip(gossip::Message::Certificate(_))));
+        self.certificates_sent += usize::from(matches!(
+            message,
+            Message::Gossip(gossip::Message::Certificate(_) | gossip::Message::Voucher(_))
+        ));
         if let Message::Gossip(gossip::Message::Pull { .. } | gossip::Message::PullCertificate) =
             message
         {
@@ -309,7 +311,7 @@ impl World {
 
     pub fn enforces(&self, host: HostId, bug: u16) -> bool {
         let cx = self.hosts[&host].context();
-        cx.is_confirmed(signature(bug)) || cx.chain.ordered_in(signature(bug)).is_some()
+        cx.enforces(signature(bug)) || cx.chain.ordered_in(signature(bug)).is_some()
     }
 
     /// Has the first f+1 correct, ordinary hosts detect bug 1. Returns the time to confirm it, or 3 s.
