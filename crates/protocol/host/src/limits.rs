@@ -186,7 +186,9 @@ pub const SPARE_MODULES_REVIEWED_EVERY: Time = Time::from_secs(60);
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because
 /// another copy would have the same bytes. The pause starts short and doubles, since memory may only have been scarce.
-pub const UNLOADABLE_MODULE_FOR: std::ops::Range<Time> = Time::from_secs(1)..Time::from_secs(30);
+/// The first pause leaves a member time to replay within the second of an outbreak that begins just then.
+pub const UNLOADABLE_MODULE_FOR: std::ops::Range<Time> =
+    Time::from_millis(250)..Time::from_secs(30);
 
 // Copying evidence, which must outrun the loss of disks and yet not slow an outbreak.
 

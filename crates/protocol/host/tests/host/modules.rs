@@ -158,7 +158,7 @@ fn a_module_that_fails_to_load_is_tried_again_soon_and_then_seldom() {
             fetched_at.push(now.as_secs());
         }
     }
-    assert_eq!(fetched_at, [0, 1, 3, 7, 15, 31, 61, 91]);
+    assert_eq!(fetched_at, [0, 1, 2, 3, 5, 9, 17, 33, 63, 93]);
 }
 
 #[test]
