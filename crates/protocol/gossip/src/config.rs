@@ -51,6 +51,11 @@ pub const SEEDERS: usize = 3;
 /// up, so it only tells its peers its height, and they pull what they lack.
 pub const PUSH_BLOCKS_MAX: usize = 4;
 
+/// A member sends each certificate and block that it makes to all the others, which have nearly always made their own.
+/// With more lag than this it tells only [`SEEDERS`] of them, since those copies are an eighth of what a starved committee
+/// reads. A member that needs one still gets it down the tree, or after the next heartbeat.
+pub const TELLS_ALL_MEMBERS_LAG_MAX: Time = Time::from_millis(50);
+
 // Grafts.
 
 /// When its pulse is this many milliseconds late, a host asks this many more near neighbours to push to it. The

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use crate::certificates::Certificates;
 use crate::config::{
     FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NARROW_FLOOD, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME,
-    PUSH_BLOCKS_MAX,
+    PUSH_BLOCKS_MAX, SEEDERS, TELLS_ALL_MEMBERS_LAG_MAX,
 };
 use crate::flood::Flood;
 use crate::graft::Grafts;
@@ -47,6 +47,8 @@ pub struct Gossip {
     polled_near: Option<Time>,
     puller: Puller,
     rng: StdRng,
+    /// How long this host's inputs have lately waited for processor time. The host keeps it up to date.
+    pub lag: Time,
 }
 
 impl Gossip {
@@ -69,6 +71,7 @@ impl Gossip {
             polled_near: None,
             puller: Puller::default(),
             rng,
+            lag: Time::ZERO,
         }
     }
 
@@ -475,7 +478,14 @@ impl Gossip {
             // Members and nominees come first, because they must act on the block. Only a member
             // that made the certificate itself tells the other members.
             if from.is_none() {
-                to.extend(cx.chain.committee().hosts());
+                let members = Vec::from_iter(cx.chain.committee().hosts());
+                let others = match members.iter().position(|&it| it == cx.me) {
+                    Some(seat) if self.lag > TELLS_ALL_MEMBERS_LAG_MAX => {
+                        members.iter().cycle().skip(seat + 1).take(SEEDERS).copied().collect()
+                    }
+                    _ => members,
+                };
+                to.extend(others);
             }
             to.extend(cx.chain.nominees().iter().map(|nominee| nominee.host));
         }

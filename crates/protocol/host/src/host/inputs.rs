@@ -36,7 +36,7 @@ impl Host {
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
             Input::Lag(lag) => {
-                self.membership.lag = lag;
+                (self.membership.lag, self.gossip.lag) = (lag, lag);
                 self.intake.set_lag(lag);
             }
             Input::DiskFailing(failing) => self.health.disk_failing = failing,
