@@ -3,32 +3,42 @@
 //! That folder is normally in memory. So a server that starts with no agent obeys a revocation, even if
 //! the disk has hung or become read-only, and has the signatures whose saving was put off.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use cordon_native::link::unsaved_path;
+use tokio::time::{Instant, sleep_until};
 
 use crate::guard::lanes::Lane;
+use crate::locks::lock_mutex;
 use crate::servers::limits::TABLE_SAVE_PAUSE;
 use crate::servers::tables;
 use crate::shared::Agent;
 
 /// It has a lane of its own, because the one that saves may be stuck.
+///
+/// Every host does this for every signature, and waking a thread costs it more than the work does. So all the services
+/// share one job, and no timer runs unless another job follows within the pause.
 pub(super) async fn keep_noting(agent: Arc<Agent>) {
-    let lane = Lane::new(1);
+    let (lane, paused_until) = (Lane::new(1), Mutex::new(Instant::now()));
     let note_all = || async {
+        let until = *lock_mutex(&paused_until);
+        if Instant::now() < until {
+            sleep_until(until).await;
+        }
         let mut services = agent.servers.copies.saved.services();
         services.retain(|service| !tables::awaits_log(&agent, service));
         if services.is_empty() {
             return;
         }
-        for service in services {
-            let shared = agent.clone();
-            if let Some(Err(error)) = lane.turn().await.run(move || note(&shared, service)).await {
+        let shared = agent.clone();
+        let note_each = move || {
+            for error in services.into_iter().filter_map(|it| note(&shared, it).err()) {
                 tracing::warn!(%error, "cannot note a revocation for servers that start without an agent");
             }
-        }
-        tokio::time::sleep(TABLE_SAVE_PAUSE).await;
+        };
+        lane.turn().await.run(note_each).await;
+        *lock_mutex(&paused_until) = Instant::now() + TABLE_SAVE_PAUSE;
     };
     let follow_saves = async {
         let mut saves = agent.servers.saves.subscribe();
