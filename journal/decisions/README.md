@@ -38,6 +38,8 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [An outbreak's work, whatever the delay](bounded-work.md): where the CPU time goes, and seven ways in which delay made work.
 - [The last few hosts](the-last-host.md): a host raises its priority while it checks the newest block.
 - [Hash chains in the pulse](hash-chains.md): an idle host checks hashes and not seals, and why blocks do not ride in the pulse.
+- [Enforcing on the voucher](enforcing-on-the-voucher.md): a lone signature is enforced one trip sooner, and hosts hand back a voucher that nothing follows.
+- [What a signature costs a host](what-a-signature-costs.md): wake-ups outweigh the checks, and shorter gaps in a burst are worse.
 - [A late pulse on a busy machine](lateness-makes-no-work.md): late timers buy peers time, first grafts are short, and the flood has three widths.
 - [A crowded machine is only slow](crowded-machines.md): repair slows down with a host's own delay, the roster is hashed once for each machine, and the lab can starve hosts.
 - [From a certificate to the last host](certificate-to-last-host.md): the roofline, turns at full weight, and a narrow flood where the tree works.

@@ -62,7 +62,7 @@ The audit decodes no pulse, so it has nothing new to decode.
 The slowest enforced a bug after 1,063 ms, before any host ran the new program, and after 807 ms from then on.
 
 Besides the seeds of the tests, the simulator ran 1,500 seeds from 9,000,000,000 and 1,000 from 21,000,000,000, with four seats, at e362cf47. Seed 9000001038 failed, with an entry that took 1.2 s.
-A member's load of a build had been made to fail 130 ms before the timed outbreak, and it tried again only a second later. With the traitor, that left two members that could not replay. Gossip had no part in it, and it is not fixed.
+A member's load of a build had been made to fail 130 ms before the timed outbreak, and it tried again only a second later. With the traitor, that left two members that could not replay. Gossip had no part in it. The first such pause is now 250 ms.
 
 ## A multi-signature was not built
 

@@ -1146,3 +1146,18 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | The fuzzer of transcripts allowed no abstention. A mutation opened one connection twice, the second time with TLS, which has meant `STARTTLS` since e32eb808. Its server has no TLS, and an unfinished handshake is never clean. Only such a transcript may now be inconclusive | **Changed after it failed, and looser for that one shape.** Awaiting a second reader |
+
+## Changes for enforcing on the voucher
+
+Each of these awaits a second reader. All but the first two rows were changed after they failed.
+
+| Change | Why |
+|---|---|
+| The simulator's checker and the audit let a host enforce on a voucher whose correct signers have replayed the bug. `enforces` counts a voucher, in the simulator and in the host's tests. The audit's rule for restarts counts only members that have shown a certificate or an entry | The design. Deadlines now end at the voucher |
+| A signature that hosts had only from traitors' vouchers is owed to the log while a correct host enforces it, and may be given up after two handovers. Every other is owed as before | The design's stated limit |
+| In `relaying.rs` the flood's tests count vouchers, and a lone signature brings four messages where it brought three | The voucher is flooded in place of the certificate, which comes later |
+| `rival_start.rs` and `forgotten_seal.rs` wait until all have a certificate, where they waited until all enforced. `backlogs.rs` counts only what a certificate has brought | They meant the certificate |
+| `false_unordered.rs`, one test of `leases.rs` and one of `lost_data.rs` lose every voucher in gossip. The first two time the certificate, where they timed the first enforcement, which was the same moment | Gossip gave the voucher to a member that the script keeps it from |
+| `no_split_of_the_correct_members...` asks whether any *correct* host enforces | A silent traitor's own code enforced on a voucher that only it had |
+| `once_a_correct_member_has_led...` runs three seeds for two, each with exactly one lot as before. Its control wants four heights that end in round 2 among them all, where it wanted two in each | The random stream moved, and seed 1 had one such height |
+| `a_module_that_fails_to_load_is_tried_again_soon_and_then_seldom` expects two more early tries | The first pause is 250 ms, where it was 1 s |
