@@ -131,3 +131,17 @@ fn hosts_that_read_no_hashed_pulse_stay_ready_and_log_a_signature_in_time() {
     let has_logged = |host: &cordon_host::Host| host.chain().ordered_in(signature(1)).is_some();
     assert!(world.wait(ms(5000), |it| it.hosts.values().all(has_logged)) <= ms(1000));
 }
+
+/// A new branch holds the certificate back from its old leaves too.
+#[test]
+fn hosts_that_read_no_voucher_enforce_a_lone_signature_within_a_slot() {
+    let chain = genesis(1200, HOUR);
+    let mut world = World::switch_on(&chain, |_| true);
+    let is_old = |id: &u32| id.is_multiple_of(2) || *id >= 600;
+    let ordinary = |it: &HostId| !chain.committee().has(*it);
+    world.released = (500..1200).filter(is_old).map(HostId).filter(ordinary).collect();
+    world.run(ms(8000));
+    assert!(world.outbreak(&input(1, 1, 100)) <= ms(1000));
+    let took = world.wait(ms(2000), |it| it.hosts.keys().all(|&host| it.enforces(host, 1)));
+    assert!(took <= ms(600), "{took:?}");
+}

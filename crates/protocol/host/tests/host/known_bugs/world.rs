@@ -145,7 +145,7 @@ pub struct World {
     pub received: BTreeMap<HostId, usize>,
     /// How many seals each host has checked, apart from those in aggregates.
     pub seals_checked: BTreeMap<HostId, usize>,
-    /// These hosts run 0.3.0, as far as pulses go: they neither read nor send the hashed kinds.
+    /// These hosts run 0.3.0, as far as gossip goes: they neither read nor send its newer kinds of message.
     pub released: BTreeSet<HostId>,
     /// How many of the messages held blocks.
     pub pages_received: BTreeMap<HostId, usize>,
@@ -345,7 +345,11 @@ impl World {
                     from,
                     message:
                         Message::Gossip(
-                            gossip::Message::HashedBeat(..) | gossip::Message::HashedPulse(..),
+                            gossip::Message::HashedBeat(..)
+                            | gossip::Message::HashedPulse(..)
+                            | gossip::Message::Voucher(_)
+                            | gossip::Message::HandBack(_)
+                            | gossip::Message::DoNotHold,
                         ),
                 } if self.released.contains(&from) || self.released.contains(&to) => {}
                 Input::Message { from, .. }
