@@ -208,6 +208,7 @@ mod tests {
         for seed in 0..4 {
             let mut world = ready_world(Plan::new(4, seed))?;
             world.corrupt(world.members()[0]);
+            world.set_tactics(Tactics { silence: 1.0, ..Tactics::default() });
             world.release_bug(&world.members());
             let enforced = |world: &World| world.checker.confirmations.enforced.len();
             while enforced(&world) == 0 {
