@@ -6,22 +6,13 @@ use crate::config::Gaps;
 
 pub(crate) struct Pacing {
     gaps: Gaps,
-    /// When the next would begin if all so far had kept the longer gap.
-    steady_from: Time,
     /// When the next certificate or block may begin. The first after a quiet time does not wait.
     pub allowed_from: Time,
 }
 
 impl Pacing {
     pub fn new(gaps: Gaps) -> Self {
-        // A trial only: three numbers in the environment replace the gaps.
-        let name = if gaps.first_count == 1 { "BLOCK_GAPS" } else { "CERTIFICATE_GAPS" };
-        let gaps = std::env::var(name).map_or(gaps, |text| {
-            let it = Vec::from_iter(text.split(',').map(|it| it.parse::<u64>().unwrap()));
-            let (first, in_stream) = (Time::from_millis(it[0]), Time::from_millis(it[2]));
-            Gaps { first, first_count: it[1] as u32, in_stream }
-        });
-        Self { gaps, steady_from: Time::ZERO, allowed_from: Time::ZERO }
+        Self { gaps, allowed_from: Time::ZERO }
     }
 
     /// Whether the last one began so long ago that the next is a first one again.
@@ -33,10 +24,8 @@ impl Pacing {
     /// The next gap is never longer than the gap in a stream. A member that began early, to follow
     /// others or to catch up, therefore does not have to make up for that afterwards.
     pub fn on_began(&mut self, at: Time) {
-        let Gaps { first, first_count, in_stream } = self.gaps;
-        let lead_max = (in_stream - first) * first_count;
-        self.steady_from = (self.steady_from.clamp(at, at + lead_max)) + in_stream;
-        self.allowed_from = self.steady_from.saturating_sub(lead_max).max(at + first);
+        let Gaps { first, in_stream } = self.gaps;
+        self.allowed_from = (self.allowed_from + in_stream).clamp(at + first, at + in_stream);
     }
 }
 
@@ -53,13 +42,13 @@ mod tests {
     fn a_stream_slows_to_the_longer_gap_and_a_quiet_time_ends_it() {
         let mut pacing = Pacing::new(CERTIFICATE_GAPS);
         let mut now = ms(10_000);
-        for gap in [[120; 12].as_slice(), &[300; 2]].concat() {
+        for gap in [100, 300, 300] {
             pacing.on_began(now);
             assert_eq!(pacing.allowed_from, now + ms(gap));
             now = pacing.allowed_from;
         }
         pacing.on_began(now + ms(1000));
-        assert_eq!(pacing.allowed_from, now + ms(1120));
+        assert_eq!(pacing.allowed_from, now + ms(1100));
     }
 
     #[test]
