@@ -68,4 +68,4 @@ While a fleet is upgraded, a host of 0.3.0 below a new one gets a lone signature
 ## How it is checked
 
 `testing/models/hand_back.pml` has the rule, and four broken variants. It leaves handovers out. In random runs the simulator's traitors complete vouchers from what they overhear, show them to some hosts, and offer false and old ones.
-`secret_vouchers.rs` there has the scripts. Four bugs are planted: `voucher-never-handed-back`, `voucher-sent-before-sync`, `reported-on-voucher` and `spent-voucher-revives`. The audit checks each voucher on the wire with its own code.
+`secret_vouchers.rs` there has the scripts. Four bugs are planted: `voucher-never-handed-back`, `voucher-sent-before-sync`, `reported-on-voucher` and `spent-voucher-revives`. Those scripts catch each, and we did not try whether random seeds do. The audit checks each voucher on the wire with its own code.
