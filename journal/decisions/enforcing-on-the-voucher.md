@@ -69,3 +69,7 @@ While a fleet is upgraded, a host of 0.3.0 below a new one gets a lone signature
 
 `testing/models/hand_back.pml` has the rule, and four broken variants. It leaves handovers out. In random runs the simulator's traitors complete vouchers from what they overhear, show them to some hosts, and offer false and old ones.
 `secret_vouchers.rs` there has the scripts. Four bugs are planted: `voucher-never-handed-back`, `voucher-sent-before-sync`, `reported-on-voucher` and `spent-voucher-revives`. Those scripts catch each, and we did not try whether random seeds do. The audit checks each voucher on the wire with its own code.
+
+`testing/bench/load/rolling.py` upgraded a fleet from 0.3.0 to this change, on four busy cores, and both programs' audits passed. The slowest old host enforced a bug after 835 ms, and the slowest new one after 427.
+A tester's run of it with 96 hosts, on two cores of an overloaded machine, failed when a detector of 0.3.0 got 429. That run had no control, and we do not know the cause.
+The same tester killed, cut off and wiped hosts at the first enforcement of 52 outbreaks, replayed vouchers after revocations and rotations, and flooded hosts with false ones. No promise broke.
