@@ -59,3 +59,11 @@ The commit "Try the library's Cubic and BBR for streams" has the switch. We did 
 The files are also compressed in parallel now. An executable that changes at all is sent whole.
 
 Among eight hosts with four seats, `moving.py enrol 200 8 4` took 16.7 and 11.5 s in two runs, with its packing. Each host received 209 MB. An upgrade with the same large file took 14.3 and 9.0 s, and each received 7 MB. The streams were 14% of the processor time, and packing was most of it.
+
+Later, the old and the new program ran one after the other, once each. The old one was a release build, and the new one a debug build.
+
+| 200 MB among eight hosts | Chunks, at 694dc24a | Streams |
+|---|---|---|
+| The enrolment, with about 5 s of packing | 37.9 s | 12.9 s |
+| An upgrade with the same large file | 48.7 s | 11.2 s |
+| What each host received for that | 241 MB | 9 MB |
