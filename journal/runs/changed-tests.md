@@ -1105,35 +1105,32 @@ We did not find which change in between ended the miss, and made none for it. A 
 |---|---|
 | `planted.py` puts its timeouts only in requests that met no paused server, which are those that the judge counts | Made by the tester, as [the last one](testing-after-0.3.0.md) proposed after a run had failed. The judge is unchanged, and must find the same plant |
 
-| `worker_replayed_alone.py` expected no signature for a worker whose start-up checks a key, since the key would have left. It now expects a signature for a worker that checks a password, and that the live password is not in the export | Awaiting a second reader. The setting that it tested is gone |
-| `cipher_of_its_own.py` passes its descriptor to `cordon_opened` | Awaiting a second reader. The hook has that argument now |
-
 ## A quicker backlog
 
 | Change | Verdict |
 |---|---|
-| `power-cut-full-log` makes its backlog with `hurry`, which now also lets up to 250 entries of earlier waves be unlogged when the next begins. The backlog took 260 s among 40,000 hosts. It has the same entries and at least as many blocks as it asks for, and the power cut is unchanged | Awaiting a second reader. Its blocks may be fewer and larger |
+| `power-cut-full-log` makes its backlog with `hurry`, which now also lets up to 250 entries of earlier waves be unlogged when the next begins. The backlog took 260 s among 40,000 hosts. It has the same entries and at least as many blocks as it asks for, and the power cut is unchanged | As strict for the power cut, which is what it judges. A wave begins only once the last has a block, so the count of blocks holds. The backlog itself now has no delay or loss |
 
 ## Serial numbers in tables
 
 | Change | Verdict |
 |---|---|
-| The audit's wait for saved tables compares the hosts' files without their last 40 bytes, which are each host's own serial number and the checksum | Awaiting a second reader |
+| The audit's wait for saved tables compares the hosts' files without their last 40 bytes, which are each host's own serial number and the checksum | As strict. It is a wait and no check, and it still compares the whole table |
 
 ## Changes for the scout
 
 | Change | Verdict |
 |---|---|
-| `a_server_that_forks_for_each_client_has_ordinary_forks` expects no rewound trial, where it allowed 16 | Stricter. Awaiting a second reader |
-| `trials_short_of_threads.py` is new. It gives CI back a search whose trials are refused threads | New. Awaiting a second reader |
+| `a_server_that_forks_for_each_client_has_ordinary_forks` expects no rewound trial, where it allowed 16 | Stricter |
+| `trials_short_of_threads.py` is new. It gives CI back a search whose trials are refused threads | It only adds. Nothing in it asserts that a trial was refused a thread, so on a machine with few cores it may pass without one |
 
-## The quiet level that keeps its log, awaiting a second reader
+## The quiet level that keeps its log
 
 | Change | Verdict |
 |---|---|
-| `quiet.rs` tested an option that is gone. Its first attacks must now be undone, where they had only to be stopped. It no longer expects a minute of alert after a stop, or that a file with no gates keeps the whole process alert, and it checks that such a file is still checked. The test of the rule for sites and `finds_bugs_in_c_that_has_gates` went with their option | |
-| Every case of the compiler's tests that has a signature, every scene and every case of the bank now also runs at the quiet level, and must end as it does when alert | |
-| `examples/run first-hit` compares the usual build with one that is always alert, and also fails if more attacks run on | |
+| `quiet.rs` tested an option that is gone. Its first attacks must now be undone, where they had only to be stopped. It no longer expects a minute of alert after a stop, or that a file with no gates keeps the whole process alert, and it checks that such a file is still checked. The test of the rule for sites and `finds_bugs_in_c_that_has_gates` went with their option | Stricter for first attacks. A hook's command need no longer be undone by the hook, but must still leave no change. `a_quiet_server_checks_no_other_site` is **looser by design,** as the changelog says |
+| Every case of the compiler's tests that has a signature, every scene and every case of the bank now also runs at the quiet level, and must end as it does when alert | It only adds, since each first runs as before. A scene that fails at both levels under its own signature is excused, and nothing counts those |
+| `examples/run first-hit` compares the usual build with one that is always alert, and also fails if more attacks run on | Stricter, by its description. It is no part of CI, and was not run |
 
 ## The scenario of many builds
 
