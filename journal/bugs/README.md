@@ -137,6 +137,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-284, verdict-370 | [An exploit is allowed behind `chmod`, `readlink`, or a name that is taken](exploit-behind-other-file-calls.md) |
 | verdict-381 | [`accept` never times out in the sandbox](accept-times-out.md) |
 | verdict-382 | [Evidence holds another client's value if the server checks its form](value-of-a-checked-form.md) |
+| verdict-530 | [Evidence holds a silent request that has a checksum](silent-request-with-a-checksum.md) |
 | verdict-450 | [An attack gets no signature if its request calls `shm_open` or `sem_open`](request-opens-shared-memory.md) |
 | verdict-451 | [A harmless request is `unchecked` if it calls `stat` on its log, or `realpath` on a missing path](harmless-look-at-a-missing-path.md) |
 

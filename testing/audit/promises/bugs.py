@@ -144,6 +144,7 @@ ROWS_OF = {
     "tools-426": "D55",
     "undo-380": "S4",
     "verdict-382": "S11",
+    "verdict-530": "S11",
     "cc-382": "S1",
     "cc-510": "S1 S2",
     "clients-380": "S7",
