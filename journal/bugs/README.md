@@ -138,6 +138,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-381 | [`accept` never times out in the sandbox](accept-times-out.md) |
 | verdict-382 | [Evidence holds another client's value if the server checks its form](value-of-a-checked-form.md) |
 | verdict-530 | [Evidence holds a silent request that has a checksum](silent-request-with-a-checksum.md) |
+| verdict-531, verdict-532 | [Evidence holds a value behind a long tag, or one whose stand-in is slow](secret-that-counts-as-needed.md) |
 | verdict-450 | [An attack gets no signature if its request calls `shm_open` or `sem_open`](request-opens-shared-memory.md) |
 | verdict-451 | [A harmless request is `unchecked` if it calls `stat` on its log, or `realpath` on a missing path](harmless-look-at-a-missing-path.md) |
 

@@ -1136,17 +1136,20 @@ We did not find which change in between ended the miss, and made none for it. A 
 
 | Change | Verdict |
 |---|---|
-| `many-builds.toml` has 160 hosts and 100 builds of 1.2 MB, for 48 and 24 of 2 MB, and a budget under which a host holds only a share. The lab's check for room counts only each build's holders | Awaiting a second reader |
+| `many-builds.toml` has 160 hosts and 100 builds of 1.2 MB, for 48 and 24 of 2 MB, and a budget under which a host holds only a share. The lab's check for room counts only each build's holders | Heavier, and it now has hosts that hold only a share. The check for room is an estimate, and judges no promise |
 
 ## A mutated transcript with `STARTTLS`
 
 | Change | Verdict |
 |---|---|
-| The fuzzer of transcripts allowed no abstention. A mutation opened one connection twice, the second time with TLS, which has meant `STARTTLS` since e32eb808. Its server has no TLS, and an unfinished handshake is never clean. Only such a transcript may now be inconclusive | **Changed after it failed, and looser for that one shape.** Awaiting a second reader |
+| The fuzzer of transcripts allowed no abstention. A mutation opened one connection twice, the second time with TLS, which has meant `STARTTLS` since e32eb808. Its server has no TLS, and an unfinished handshake is never clean. Only such a transcript may now be inconclusive | **Changed after it failed, and looser for that one shape.** Accepted: only `Inconclusive` is excused, and only with a late opening for TLS, where no other answer is right |
 
 ## Changes for enforcing on the voucher
 
-Each of these awaits a second reader. All but the first two rows were changed after they failed.
+All but the first two rows were changed after they failed. A second reader read their diffs, did not run them, and accepts them.
+The first two are **looser by design.** The simulator still counts each voucher's replays itself, and the audit verifies its seals. The third and fourth are as strict, and the last is stricter.
+The three tests that lose every voucher are **narrower:** they keep their limits, but no longer run with all of the shipping gossip, and the lease's 5 s count from the certificate. Nothing there times a ready host that lacks only a voucher.
+The test of splits is as strict for correct hosts. The test of lots keeps its assertion for every seed, and only its control is **looser.**
 
 | Change | Why |
 |---|---|

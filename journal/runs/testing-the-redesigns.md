@@ -7,10 +7,10 @@ Most builds were debug builds, some of them from a branch before it landed. The 
 
 | Find | Since | Outcome |
 |---|---|---|
-| A victim's token left the host if its stand-in only made the server slow | Before 694dc24a. 0.3.0 signed nothing | Fixed, and that attack now gets no signature. The author says that a stand-in which costs over 1 s still keeps its word |
+| A victim's token left the host if its stand-in only made the server slow | Before 694dc24a. 0.3.0 signed nothing | Fixed, and that attack now gets no signature. One that costs over 1 s is [verdict-532](../bugs/secret-that-counts-as-needed.md) |
 | Rows of digits or of pairs, and values of only the bytes 0 and 1, left the host | 0.3.0 | Fixed |
-| A secret left if it followed a needed letter, as in `P4111…` | 0.3.0. A draft of the scout added servers that read a byte at a time | Fixed from nine bytes on |
-| Silent lines with checksums left, if the server read a byte at a time | 959ede70 | LINES_OUTCOME |
+| A secret left if it followed a needed letter, as in `P4111…` | 0.3.0. A draft of the scout added servers that read a byte at a time | Fixed for one letter and nine bytes. More letters are [verdict-531](../bugs/secret-that-counts-as-needed.md) |
+| Silent lines with checksums left, if the server read a byte at a time | 959ede70 | Fixed |
 | Silent binary requests with checksums leave | 0.3.0 | [verdict-530](../bugs/silent-request-with-a-checksum.md) |
 | The SIGTERM for a forked worker came between two of a request's writes, and lost an acknowledged one | a2e8007c | It is now an option, which is off |
 | An import revoked a signature that an operator had decided to enforce or to observe, and printed no conflict | The new import | Fixed, as tools-520 |
@@ -34,7 +34,7 @@ The tester ran each fix against its find. The glued letter and the import were f
 | Several programs | Tolerated faults, an upgrade that renames a bug, a revocation, and a bug behind a revoked one, all in the second program |
 | The quiet level | 51 variants, each on a server that was older than its signature and on a new one, after 300 idle requests. They reach the object by threads, signals, jumps, coroutines and callbacks. All ended as in a build that is always alert, but for one whose client is dropped only sometimes in both |
 | Atomic operations | Beside four kinds of shared memory, a rewind kept another process's additions |
-| Builds over QUIC | Deploys of 24 MB with hosts killed, paused, cut off or wiped in mid-stream, 5% loss, QUIC blocked before or during it, a damaged holder and junk. Four more in a mixed fleet. Every host got the same file, and an outbreak during each took under 0.6 s |
+| Builds over QUIC | Deploys of 24 MB with hosts killed, paused, cut off or wiped in mid-stream, 5% loss, QUIC blocked before or during it, a damaged holder and junk. Four more in a mixed fleet. Every host got the file. An outbreak during each took under 0.6 s, but once 2.1 s |
 | Tables | Forty random decisions, each followed by a killed, paused or wiped agent or a clock that was set back, and a new server |
 | Vouchers | 52 outbreaks in 14 hosts, 24 of them with half on 0.3.0. At the first enforcement, members or all hosts were killed, paused, cut off or wiped. No server that had stopped an attack took it again, and every signature reached the log. Few of those faults fell between a voucher and its certificate. Old vouchers did nothing after a revocation, an `allow` or a rotation, nor did 456 altered ones |
 
@@ -46,7 +46,18 @@ The controls of clients-23, verdict-18 and verdict-30 failed with both programs.
 
 ## The rolling upgrade and the audit
 
-ROLLING
+These used a release build of main with the voucher's branch, from before the last fixes. Each had two cores, which other work shared.
+
+| Run | Result |
+|---|---|
+| `rolling.py` from 0.3.0, 96 hosts, at a load of 870 | **Failed** in its eighth step, when a detection got 429. Until then old hosts enforced in 0.9 to 1.5 s, and new ones in 0.4 to 0.6. The cause was not found, and there was no control |
+| The same again, at a load of about 60 | It passed, with both programs' audits. Old hosts enforced in 1.2 s at worst. This does not explain the first run |
+| The audit's `rolled`, from 0.3.0, seed 9201 | All held, with 13,229 legitimate requests and 1,955 attacks |
+| `servers`, seed 9201 | S1 to S7 held, with 29,862 legitimate requests and 5,617 attacks, and the judge found all 17 plants. **B8, B12, D1, D2, D3, D17 and D45 broke** in a storm of junk, by late signatures, up to 7.5 s, and by `busy` checks. **D23 broke** once, for a host that had been starting for 2 s |
+| `servers` with 694dc24a, as a control | Eleven rows broke, among them all of those but D23 |
+| `liars`, seed 9201 | **Fourteen rows broke,** each by lateness or by a `busy` check. Eight attacks passed 2.0 to 2.9 s after their outbreak. No false signature or fork was seen. There was no control |
+
+The recorder itself stalled for 3 to 7 s in the three runs that broke. So these say nothing sure about deadlines, which need idle cores.
 
 ## Not tried
 
