@@ -34,6 +34,12 @@ A second free needs no bytes, so it is now always skipped. The test is `a_second
 **Redis's slow log.** On a loaded machine, one run of `contain` ended a Redis in `stale-name`, at a read of the freed name in `sdsnew`. The slow log copies a client's name there, after a command that took 10 ms. That command's attempt has committed by then, so the hook cannot undo the request.
 With `slowlog-log-slower-than 0`, two cases of 100 attacks ended 12 workers at commit 97854cde, and 11 with the later fixes to containment, at that read or the one just before it. With the usual setting, 15 further cases of each ended none. It is the limit below, and is not fixed.
 
+**A freed block that is covered only by its site.** `examples/run trial redis WORK --seed 5527 --variants 7 --legitimate 5 --sites 10` ends one Redis, and so fails. This is not fixed.
+The detector's attack has a short name, which is one block. The second variant's name is long, so it is an object of another origin that points to a text. That variant is undone, but `freeClient` then releases the stale name again, and must be let run on.
+
+By then 37,776 bytes have entered the brief quarantine, which is over `RECENT_BYTES`, so the pointer to the text needs a stand-in. `stand_in_for` in `checks/dangling.c` refuses, because no signature names that origin, and nothing would stop a read of the stand-in's zeros. We saw those values in a debugger.
+A fix to try is to give the stand-in the origin that the covering signature names. The checks must first learn which that is, since another named origin's signature may be only observed.
+
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 
 | Before the fault | Now |
