@@ -1142,7 +1142,7 @@ We did not find which change in between ended the miss, and made none for it. A 
 
 | Change | Verdict |
 |---|---|
-| The fuzzer of transcripts allowed no abstention. A mutation opened one connection twice, the second time with TLS, which has meant `STARTTLS` since e32eb808. Its server has no TLS, and an unfinished handshake is never clean. Only such a transcript may now be inconclusive | **Changed after it failed, and looser for that one shape.** Accepted: only `Inconclusive` is excused, and only with a late opening for TLS, where no other answer is right |
+| The fuzzer of transcripts allowed no abstention. A mutation opened one connection twice, the second time with TLS, which has meant `STARTTLS` since e32eb808. Its server has no TLS, and an unfinished handshake is never clean. Only such a transcript may now be inconclusive | **Changed after it failed, and looser for that one shape.** Accepted: only `Inconclusive` is excused, and only with a second opening for TLS. It is wider than it need be, since it does not ask whether that handshake was the cause |
 
 ## Changes for enforcing on the voucher
 

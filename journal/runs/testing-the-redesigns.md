@@ -59,6 +59,9 @@ These used a release build of main with the voucher's branch, from before the la
 
 The recorder itself stalled for 3 to 7 s in the three runs that broke. So these say nothing sure about deadlines, which need idle cores.
 
+`rolling.py` then ran with its 240 hosts on eight cores, once with 694dc24a and once with a release build of main that had the voucher. Both passed.
+The slowest host of 0.3.0 enforced after 178 to 371 ms in the steps of the first, and after 185 to 503 ms in those of the second. The upgraded hosts took 176 to 339 ms, and 136 to 264.
+
 ## Not tried
 
 - `cordon service watch --save`, made-up notes and files beyond the author's case, and a live worker's later answers.
