@@ -19,6 +19,8 @@ from tap import Tap
 
 HOSTS_A_PROCESS, RECORDERS_NICENESS = 12, -10
 JOINED, CUT, MUTE = range(3)
+# A stream's packets name no sender, so the relay cannot route them. It drops them, and builds come in chunks.
+QUIC_BIT = 0x40
 # A hostile network holds back this share of datagrams, and copies as many. A replay can outlast its receiver's restart.
 MEDDLED, REORDERED_SECONDS, REPLAYED_SECONDS = 0.15, 0.03, 15
 # Linux gives nine numbers about a socket, of which the last counts the datagrams that found its buffer full.
@@ -106,6 +108,8 @@ class Network:
             for fd, _ in poll.poll(max(0, held[0][0] - time.monotonic()) if held else -1):
                 udp, host, behind, delays = routes[fd]
                 for datagram, source in waiting(udp):
+                    if datagram and datagram[0] & QUIC_BIT:
+                        continue
                     sender, now = int.from_bytes(datagram[1:5], "little"), time.monotonic()
                     if source == behind:
                         # An answer does not say which operator it is for, but only that one's key opens it.
