@@ -109,6 +109,11 @@ impl FirstCopy {
         let first = std::mem::take(self);
         first.packet.filter(|_| sequence == first.sequence)
     }
+
+    /// A certificate that follows its voucher enforces nothing, and must not date the next signature.
+    fn on_accepted(&mut self, sequence: Sequence) {
+        self.packet.take_if(|_| self.sequence <= sequence);
+    }
 }
 
 impl Traced {
@@ -150,6 +155,7 @@ impl Protocol for Traced {
                 _ => {}
             }
         }
+        self.first_copy.on_accepted(self.inner.host().context().sequence());
     }
 
     fn next_tick(&self) -> Time {
@@ -182,5 +188,16 @@ mod tests {
         }
         assert_eq!(first_copy.take(older.next()), packet(2));
         assert_eq!(first_copy.take(older.next().next()), None, "a member made that one itself");
+    }
+
+    #[test]
+    fn a_certificate_that_enforced_nothing_dates_no_later_voucher() {
+        let (first, packet) = (Sequence::default().next(), Packet { received_us: 1, read_us: 2 });
+        for (accepted, expected) in [(Sequence::default(), Some(packet)), (first, None)] {
+            let mut first_copy = FirstCopy::default();
+            first_copy.on_copy(first, Some(packet));
+            first_copy.on_accepted(accepted);
+            assert_eq!(first_copy.take(first), expected);
+        }
     }
 }
