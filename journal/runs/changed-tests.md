@@ -1161,3 +1161,10 @@ The test of splits is as strict for correct hosts. The test of lots keeps its as
 | `no_split_of_the_correct_members...` asks whether any *correct* host enforces | A silent traitor's own code enforced on a voucher that only it had |
 | `once_a_correct_member_has_led...` runs three seeds for two, each with exactly one lot as before. Its control wants four heights that end in round 2 among them all, where it wanted two in each | The random stream moved, and seed 1 had one such height |
 | `a_module_that_fails_to_load_is_tried_again_soon_and_then_seldom` expects two more early tries | The first pause is 250 ms, where it was 1 s |
+
+## The audit beside streams
+
+| Change | Verdict |
+|---|---|
+| The relay drops QUIC packets. It read four random bytes of each as a new operator's id, and then tried every such key on each answer, so an enrolment stalled all its traffic for seconds and the audit took eight minutes. It had never carried a stream's answers | Awaits a second reader |
+| `port_taken` waits for the killed agent's port to be free before it takes that port. It failed once at its own `bind`, for an agent that was killed 0.1 s after its start. We infer that a sandbox's process had not yet executed its program. What it expects of the agent is unchanged | Changed after it failed. Awaits a second reader |

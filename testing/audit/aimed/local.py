@@ -111,11 +111,20 @@ async def refused_start(t, host, when):
     return said
 
 
+def is_free(address):
+    with socket.socket(type=socket.SOCK_DGRAM) as probe, suppress(OSError):
+        probe.bind(address)
+        return True
+    return False
+
+
 async def port_taken(t):
     """An agent does not start on a port that another program holds, even one that offers to share it."""
     host = t.members()[0]
     for option in None, socket.SO_REUSEADDR, socket.SO_REUSEPORT:
         async with t.killed([host]):
+            # A sandbox that the agent was starting has a copy of its socket until it executes its program.
+            await t.until("a killed agent's port is freed", lambda: is_free(t.plan.address(host)))
             with socket.socket(type=socket.SOCK_DGRAM) as squatter:
                 if option:
                     squatter.setsockopt(socket.SOL_SOCKET, option, 1)
