@@ -1166,5 +1166,14 @@ The test of splits is as strict for correct hosts. The test of lots keeps its as
 
 | Change | Verdict |
 |---|---|
-| The relay drops QUIC packets. It read four random bytes of each as a new operator's id, and then tried every such key on each answer, so an enrolment stalled all its traffic for seconds and the audit took eight minutes. It had never carried a stream's answers | Awaits a second reader |
-| `port_taken` waits for the killed agent's port to be free before it takes that port. It failed once at its own `bind`, for an agent that was killed 0.1 s after its start. We infer that a sandbox's process had not yet executed its program. What it expects of the agent is unchanged | Changed after it failed. Awaits a second reader |
+| The relay drops QUIC packets. It read four random bytes of each as a new operator's id, and then tried every such key on each answer, so an enrolment stalled all its traffic for seconds and the audit took eight minutes. It had never carried a stream's answers | Accepted, since no assertion changed. Relayed runs no longer have a dial that arrives and then stalls, or one that is replayed or corrupted |
+| `port_taken` waits for the killed agent's port to be free before it takes that port. It failed once at its own `bind`, for an agent that was killed 0.1 s after its start. We infer that a sandbox's process had not yet executed its program. What it expects of the agent is unchanged | Changed after it failed. As strict for the refusal. The cause is plausible and unproved, so the wait is 5 s at most |
+
+A second reader also accepts the plant for S6, both watchers' controls and `saved_to_server.md`.
+
+## Two cases that failed now and then
+
+| Change | Verdict |
+|---|---|
+| `unwritten_bytes_in_a_reply.py` sent a detector's random filler as text. One run in 24 had a zero in it, which made the request a true attack. It now sends the filler in hex, and the server fills its whole block with it | Changed after it failed. Awaits a second reader |
+| `stalled_large_bodies_fill_api.py` failed once, and we found two ways to make it fail. If its own process stalls for 3 s between connecting and sending, the API rightly closes the silent clients and is no longer full, so each client now sends as it connects. If the agent runs out of descriptors, it did not count as full. That was a bug, and a second host now tests it. We do not know which of the two that run met | Changed after it failed. Awaits a second reader |

@@ -124,7 +124,8 @@ async def port_taken(t):
     for option in None, socket.SO_REUSEADDR, socket.SO_REUSEPORT:
         async with t.killed([host]):
             # A sandbox that the agent was starting has a copy of its socket until it executes its program.
-            await t.until("a killed agent's port is freed", lambda: is_free(t.plan.address(host)))
+            if not await t.comes(lambda: is_free(t.plan.address(host)), 5):
+                raise Stuck("a killed agent's port is freed")
             with socket.socket(type=socket.SOCK_DGRAM) as squatter:
                 if option:
                     squatter.setsockopt(socket.SOL_SOCKET, option, 1)

@@ -5,6 +5,7 @@ Control: the guard blocks a confirmed attack before that.
 Before the fix: the first client is never cut off, and no other is accepted for 30 s.
 """
 
+import os
 import resource
 import select
 import socket
@@ -24,18 +25,27 @@ def connect(host):
     return connection
 
 
+def crowd(host, descriptors):
+    """Returns the first client, and a hundred that come behind it."""
+    resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (descriptors, descriptors))
+    first, others = connect(host), []
+    first.sendall(START)
+    for _ in range(100):
+        # Each sends as it connects, since a full API closes silent connections, and would then have room.
+        others.append(connect(host))
+        background(send, others[-1], START)
+    return first, others
+
+
 @fixed_bug("core-300")
 def case():
     fleet = LabFleet(services=[toy(max_request_bytes=500_000)])
     fleet.confirm(bug(1))
-    host = fleet.split()[1][0]
-    wait_for(lambda: host.blocks(bug(1)))
-    # The API may now have 20 connections. The first 13 are kept alive, so no other limit ends them.
-    resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (80, 80))
-    first = connect(host)
-    first.sendall(START)
-    others = [connect(host) for _ in range(100)]
-    for connection in others:
-        background(send, connection, START)
-    is_answered = eventually(lambda: select.select([first], [], [], 0)[0])
-    expect(is_answered and read_status(first) == 400, "the stalled client makes room")
+    full, short = fleet.split()[1][:2]
+    wait_for(lambda: full.blocks(bug(1)) and short.blocks(bug(1)))
+    # One API may now have 20 connections. The first 13 are kept alive, so no other limit ends them.
+    # The other runs out of descriptors before it has as many connections as it may.
+    crowds = crowd(full, 80), crowd(short, len(os.listdir(f"/proc/{short.pid}/fd")) + 6)
+    for first, _ in crowds:
+        is_answered = eventually(lambda first=first: select.select([first], [], [], 0)[0])
+        expect(is_answered and read_status(first) == 400, "the stalled client makes room")

@@ -23,6 +23,11 @@ static void do_BEAT(char *s) {
     size_t claimed = strtol(s, &text, 10);
     reply(memcpy(block, text, strnlen(text, claimed)), claimed);
 }
+static void do_FILL(char *s) {
+    unsigned long *volatile words = malloc(64), word = strtoul(s, 0, 16);
+    for (int at = 0; at < 8; at++) words[at] = word;
+    reply(words, 64);
+}
 static void do_PAIR(char *s) {
     struct { char tag; long number; } *volatile pairs = malloc(4 * sizeof *pairs);
     for (int at = 0; at < 4; at++) pairs[at].tag = pairs[at].number = 1;
@@ -48,8 +53,10 @@ def case():
     detector = Server(fleet.hosts[0], folder, "always")
     wait_for(lambda: [it["detector"] for it in fleet.hosts[0].status().get("servers", [])] == [True])
     filler = beat(detector, b"64x")[8:16]
-    for harmless in b"BEAT " + SECRET, b"PAIR 0", b"BEAT 64" + filler * 8:
-        assert fleet.hosts[1].detect(harmless)[0] == 422
+    # The filler is random, and may have a byte that would end a text.
+    for harmless in b"BEAT " + SECRET, b"PAIR 0", b"FILL " + filler[::-1].hex().encode():
+        code, reply = fleet.hosts[1].detect(harmless)
+        assert code == 422, (harmless, code, reply)
     wait_for(lambda: signatures(host) == [1])
     for each in server, detector:
         expect(beat(each, SECRET) == SECRET[2:] and beat(each, b"64x") == b"x" + bytes(63), "the rest is zeros")

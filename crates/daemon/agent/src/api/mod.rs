@@ -74,6 +74,8 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                // Descriptors can run out before the limit on connections does, and clients then wait just the same.
+                agent.api_is_full.store(true, Relaxed);
                 tokio::time::sleep(ACCEPT_RETRY).await;
             }
         }
