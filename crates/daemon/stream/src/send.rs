@@ -13,7 +13,7 @@ use crate::{Path, Source, Ticket};
 pub fn send(
     path: Path,
     ticket: Ticket,
-    source: &impl Source,
+    source: &(impl Source + ?Sized),
     mut on_sent: impl FnMut(usize),
 ) -> io::Result<()> {
     let mut connection = Connection::dial(path, ticket)?;

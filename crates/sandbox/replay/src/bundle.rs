@@ -5,9 +5,7 @@
 //! The manifest and the contents are compressed separately, so that a host which only enforces signatures
 //! never unpacks the program. A build that has [`Additions`] has those after its manifest, where older hosts do not look.
 
-use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
 use std::path::{Component, Path};
 use std::time::Duration;
 
@@ -17,7 +15,7 @@ use cordon_native::{Event, Fault, Tolerated, Transcript};
 use serde::{Deserialize, Serialize};
 
 use crate::rehearsal::BackEnd;
-use crate::{Error, Harness, SiteTable};
+use crate::{Error, Harness, SiteTable, StoredFile};
 
 /// The first bytes of a bundle.
 pub const BUNDLE_FORMAT: &[u8] = b"cordon build 1\n";
@@ -186,7 +184,7 @@ pub struct Bundle {
 pub(crate) enum Contents {
     InMemory(Bytes),
     /// They are the rest of a file, from this offset.
-    OnDisk(File, u64),
+    OnDisk(StoredFile, u64),
 }
 
 impl Contents {
@@ -194,7 +192,7 @@ impl Contents {
         match self {
             Self::InMemory(bytes) => Ok(bytes.clone()),
             Self::OnDisk(file, offset) => {
-                let end = file.metadata()?.len().min(BUNDLE_BYTES_MAX as u64);
+                let end = file.bytes()?.min(BUNDLE_BYTES_MAX as u64);
                 let mut bytes = vec![0; end.saturating_sub(*offset) as usize];
                 file.read_exact_at(&mut bytes, *offset).map(|()| bytes.into())
             }
@@ -228,7 +226,7 @@ impl Contents {
                 Ok(bytes.slice(at as usize..).slice(..length(bytes.len() as u64)))
             }
             Self::OnDisk(file, offset) => {
-                let end = file.metadata()?.len().min(BUNDLE_BYTES_MAX as u64);
+                let end = file.bytes()?.min(BUNDLE_BYTES_MAX as u64);
                 let mut bytes = vec![0; length(end.saturating_sub(*offset))];
                 file.read_exact_at(&mut bytes, offset + at).map(|()| bytes.into())
             }
@@ -293,8 +291,8 @@ impl Bundle {
     }
 
     /// Like [`Bundle::open`], but the packed files stay in the file `whole`, and take no memory.
-    pub fn open_on_disk(head: Bytes, whole: File) -> Result<Self, Error> {
-        let contents = Contents::OnDisk(whole, head.len() as u64);
+    pub fn open_on_disk(head: Bytes, whole: impl Into<StoredFile>) -> Result<Self, Error> {
+        let contents = Contents::OnDisk(whole.into(), head.len() as u64);
         Ok(Self { contents, ..Self::open(head)? })
     }
 
@@ -343,7 +341,7 @@ impl Bundle {
     pub(crate) fn with(&self, manifest: Manifest) -> io::Result<Self> {
         let contents = match &self.contents {
             Contents::InMemory(bytes) => Contents::InMemory(bytes.clone()),
-            Contents::OnDisk(file, offset) => Contents::OnDisk(file.try_clone()?, *offset),
+            Contents::OnDisk(file, offset) => Contents::OnDisk(file.clone(), *offset),
         };
         let (sites, benign) = (SiteTable(self.sites.0.clone()), self.benign.clone());
         Ok(Self { manifest, sites, benign, contents })

@@ -20,6 +20,7 @@ mod record;
 mod rehearsal;
 mod sandbox;
 mod site_table;
+mod stored;
 
 pub use build::{Built, Config, REQUEST_BYTES_MAX, benign_files, build, watch};
 pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
@@ -34,3 +35,4 @@ pub use sandbox::{
     check_machine, may_damage, reserve_descriptors, set_real_time,
 };
 pub use site_table::SiteTable;
+pub use stored::StoredFile;

@@ -50,7 +50,7 @@ impl Server {
             let head = Bundle::read_head(file).map_err(Error::file(module))?;
             Ok(Bundle::head(head.into()).map_err(bad)?.into())
         };
-        let whole = fs::File::open(module).map_err(Error::file(module))?;
+        let whole = cordon_replay::StoredFile::open(module).map_err(Error::file(module))?;
         let copy = TrustedCopy::of_part(module, code_cache, "head", head)?;
         let (digest, cached_files) = (copy.digest(), with_note(copy.path().into()));
         let bundle = Bundle::open_on_disk(Bytes::from_owner(copy), whole)

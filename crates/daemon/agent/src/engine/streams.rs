@@ -91,9 +91,7 @@ impl Engine {
             socket.connect(address)?;
             let (path, traffic) = (path(socket, conditions)?, &agent.metrics.traffic);
             let source = agent.programs.stream_source(module)?;
-            cordon_stream::send(path, Ticket(ticket), &source.file, |it| {
-                traffic.on_streamed_out(it)
-            })
+            cordon_stream::send(path, Ticket(ticket), &*source, |it| traffic.on_streamed_out(it))
         });
     }
 

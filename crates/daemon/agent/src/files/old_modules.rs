@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use cordon_ledger::{Digest, Time};
-use cordon_replay::BUNDLE_FORMAT;
+use cordon_replay::{BUNDLE_FORMAT, StoredFile};
 
 use crate::files::setup::module_path;
 use crate::limits::OLD_MODULE_KEPT;
@@ -25,7 +25,7 @@ impl OldModules {
         let unused = paths.filter(|path| !kept.contains(path) && is_native_module(path));
         self.0 = unused.map(|path| (path.clone(), *self.0.get(&path).unwrap_or(&now))).collect();
         let mut old = self.0.iter().filter(|it| now >= *it.1 + OLD_MODULE_KEPT);
-        old.try_for_each(|(path, _)| fs::remove_file(path))
+        old.try_for_each(|(path, _)| StoredFile::remove(path))
     }
 }
 

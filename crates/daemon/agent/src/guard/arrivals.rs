@@ -5,17 +5,17 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use bytes::Bytes;
 use cordon_ledger::{Digest, Module};
-use cordon_replay::{PIECE_LIST_BYTES_MAX, Piece, pieces};
-use cordon_stream::{BuildFile, LocalPiece};
-use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags};
+use cordon_replay::{Piece, StoredFile};
+use cordon_stream::{BuildFile, LocalPiece, Source};
+use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::limits::ARRIVAL_KEPT;
@@ -70,44 +70,48 @@ impl Arrivals {
     }
 }
 
-impl Arrival {
-    /// Syncs the file, and gives it this name.
-    pub fn link(&self, path: &Path) -> io::Result<()> {
-        self.file.file.sync_all()?;
-        let own = format!("/proc/self/fd/{}", self.file.file.as_raw_fd());
-        _ = fs::remove_file(path);
-        Ok(rustix::fs::linkat(CWD, own, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+/// A module on the disk, to send from.
+pub(crate) struct Whole(pub StoredFile, pub u32);
+
+impl Source for Whole {
+    fn bytes(&self) -> u32 {
+        self.1
+    }
+
+    fn read(&self, range: Range<u32>) -> io::Result<Option<Bytes>> {
+        let mut bytes = vec![0; range.len()];
+        self.0.read_exact_at(&mut bytes, range.start.into()).map(|()| Some(bytes.into()))
     }
 }
 
-/// Looks for the `wanted` pieces of a build among the files of `others`. It keeps one descriptor for each that has some.
+impl Source for Arrival {
+    fn bytes(&self) -> u32 {
+        self.file.bytes()
+    }
+
+    fn read(&self, range: Range<u32>) -> io::Result<Option<Bytes>> {
+        self.file.read(range)
+    }
+}
+
+/// Looks for the `wanted` pieces of a build among the files of `others`.
 pub(crate) fn find_pieces(
-    wanted: Vec<Piece>,
-    others: impl Iterator<Item = File>,
+    mut wanted: Vec<Piece>,
+    mut others: impl Iterator<Item = StoredFile>,
 ) -> Vec<LocalPiece> {
-    let mut wanted = wanted;
     let mut found = Vec::new();
-    for file in others.map(Arc::new) {
-        if wanted.is_empty() {
-            break;
-        }
-        let theirs =
-            BTreeMap::from_iter(pieces_of(&file).into_iter().map(|it| (it.hash, it.range)));
+    while !wanted.is_empty()
+        && let Some(other) = others.next()
+    {
+        let theirs = BTreeMap::from_iter(other.pieces().into_iter().map(|it| (it.hash, it.range)));
         wanted.retain(|Piece { range, hash }| {
-            let local = theirs.get(hash).map(|it| LocalPiece {
-                range: range.clone(),
-                file: file.clone(),
-                offset: it.start.into(),
-            });
-            local.map(|it| found.push(it)).is_none()
+            let local = theirs.get(hash).and_then(|it| other.locate(it.start.into()).ok());
+            local
+                .map(|(file, offset, _)| {
+                    found.push(LocalPiece { range: range.clone(), file, offset })
+                })
+                .is_none()
         });
     }
     found
-}
-
-fn pieces_of(file: &File) -> Vec<Piece> {
-    let bytes = file.metadata().map_or(0, |it| it.len());
-    let start = bytes.saturating_sub(PIECE_LIST_BYTES_MAX as u64);
-    let mut tail = vec![0; (bytes - start) as usize];
-    file.read_exact_at(&mut tail, start).map_or(Vec::new(), |()| pieces(&tail, bytes as u32))
 }

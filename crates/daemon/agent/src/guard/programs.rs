@@ -14,16 +14,16 @@ use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hash};
 use cordon_native::BugName;
-use cordon_replay::Bundle;
+use cordon_replay::{Bundle, StoredFile};
 use cordon_sandbox::{Elsewhere, Program};
-use cordon_stream::{BuildFile, Source};
+use cordon_stream::Source;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::files::config::Config;
 use crate::files::hashed;
 use crate::files::replace::{create, replace_file};
 use crate::files::setup::module_path;
-use crate::guard::arrivals::{Arrival, Arrivals};
+use crate::guard::arrivals::{Arrival, Arrivals, Whole};
 use crate::guard::retired_sites::RetiredSites;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
@@ -38,7 +38,7 @@ pub(crate) struct Programs {
     folders: Vec<PathBuf>,
     code_cache: PathBuf,
     /// Each loaded program, and its module's open file, from which peers are served.
-    loaded: RwLock<BTreeMap<Digest, (Arc<Program>, File)>>,
+    loaded: RwLock<BTreeMap<Digest, (Arc<Program>, StoredFile)>>,
     /// The heads of modules that the host lacks. They can arm servers, and have no files to run.
     heads: RwLock<BTreeMap<Digest, Arc<Bundle>>>,
     /// Fetched modules that could not be saved. They run from memory until they can be.
@@ -141,7 +141,7 @@ impl Programs {
         // Peers are served from the streamed file until it is loaded.
         let streamed = self.arrivals.get(module.digest).filter(|it| it.file.is_whole());
         let outcome = streamed
-            .map_or(Ok(()), |it| self.put_in_place(module.digest, |path| it.link(path)))
+            .map_or(Ok(()), |it| self.save(module.digest, &it.file.file))
             .context("cannot save it")
             .and_then(|()| self.load_saved_or(module, fetched, vet));
         self.arrivals.remove(module.digest);
@@ -150,7 +150,7 @@ impl Programs {
 
     fn load_saved_or(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
         if let Some(bytes) = fetched
-            && let Err(error) = self.save(module.digest, &bytes)
+            && let Err(error) = self.save(module.digest, &bytes[..])
         {
             ensure!(!vet, "cannot save it, and so cannot vote to enrol it: {error}");
             tracing::warn!(service = module.name, %error, "cannot save a module; keeping it in memory");
@@ -173,25 +173,16 @@ impl Programs {
         outcome
     }
 
-    fn save(&self, digest: Digest, bytes: &[u8]) -> io::Result<()> {
-        self.put_in_place(digest, |path| {
-            let mut file = create(path, true)?;
-            file.write_all(bytes)?;
-            file.sync_all()
-        })
-    }
-
-    /// `make` must sync the file. Every host syncs its modules, since it may be on a later committee.
-    fn put_in_place(
-        &self,
-        digest: Digest,
-        make: impl FnOnce(&Path) -> io::Result<()>,
-    ) -> io::Result<()> {
+    /// Every host syncs its modules, since it may be on a later committee.
+    fn save(&self, digest: Digest, mut bytes: impl io::Read) -> io::Result<()> {
         fs::create_dir_all(&self.folders[0])?;
         let path = module_path(&self.folders[0], digest);
         let partial = path.with_added_extension("part");
-        let write = || {
-            make(&partial)?;
+        let mut write = || {
+            let mut file = create(&partial, true)?;
+            io::copy(&mut bytes, &mut file)?;
+            StoredFile::share(&file, &path)?;
+            file.sync_all()?;
             fs::rename(&partial, &path)?;
             sync_with_folders(&path)
         };
@@ -201,18 +192,13 @@ impl Programs {
     /// Hashes a loaded module's file, and returns whether it is whole.
     pub fn is_whole(&self, digest: Digest) -> io::Result<bool> {
         let Some(file) = self.file(digest) else { return Ok(true) };
-        // Other threads share the descriptor's position.
-        let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; 1 << 16]);
-        while let length @ 1.. = file.read_at(&mut buffer, hasher.count())? {
-            hasher.update(&buffer[..length]);
-        }
-        Ok(hasher.finalize() == digest.0)
+        Ok(blake3::Hasher::new().update_reader(file.reader(0))?.finalize() == digest.0)
     }
 
     /// Tries again to save the modules that are only in memory. Call this after a successful write.
     pub fn retry_unsaved(&self) {
         let unsaved = lock_mutex(&self.unsaved).clone();
-        for (digest, _) in unsaved.iter().filter(|it| self.save(*it.0, it.1).is_ok()) {
+        for (digest, _) in unsaved.iter().filter(|it| self.save(*it.0, &it.1[..]).is_ok()) {
             lock_mutex(&self.unsaved).remove(digest);
         }
     }
@@ -293,7 +279,7 @@ impl Programs {
             let digest = module.digest;
             sandbox.follow_lifts(move |name| lifts(digest, name));
         }
-        let (program, file) = (Arc::new(program), File::open(path)?);
+        let (program, file) = (Arc::new(program), StoredFile::open(&path)?);
         // A program that is loaded again stays as it is, since the code cache's notes offer its copies.
         let mut loaded = write_lock(&self.loaded);
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
@@ -323,11 +309,9 @@ impl Programs {
 
     /// Answers a peer's request for part of a module.
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
-        let Some(arrival) = self.arrivals.get(digest) else {
-            return chunk_of(&self.file(digest)?, digest, offset);
-        };
-        let end = offset.saturating_add(CHUNK_BYTES as u32).min(arrival.file.bytes());
-        let bytes = arrival.file.read(offset.min(end)..end).ok()??;
+        let source = self.stream_source(digest).ok()?;
+        let end = offset.saturating_add(CHUNK_BYTES as u32).min(source.bytes());
+        let bytes = source.read(offset.min(end)..end).ok()??;
         Some(Message::Module { digest, offset, bytes })
     }
 
@@ -340,16 +324,21 @@ impl Programs {
         self.arrivals.get(digest).is_some_and(|it| it.file.has_tail()) || self.get(digest).is_some()
     }
 
-    pub fn stream_source(&self, digest: Digest) -> io::Result<Arc<Arrival>> {
-        let whole = || {
-            let file = BuildFile::whole(self.file(digest).ok_or(io::ErrorKind::NotFound)?)?;
-            Ok(Arrival { file, doubts_pieces: false.into() }.into())
-        };
-        self.arrivals.get(digest).map_or_else(whole, Ok)
+    pub fn stream_source(&self, digest: Digest) -> io::Result<Arc<dyn Source>> {
+        match self.arrivals.get(digest) {
+            Some(arrival) => Ok(arrival),
+            None => Ok(Arc::new(self.whole(digest).ok_or(io::ErrorKind::NotFound)?)),
+        }
+    }
+
+    fn whole(&self, digest: Digest) -> Option<Whole> {
+        let file = self.file(digest)?;
+        let bytes = file.bytes().ok()?.try_into().ok()?;
+        Some(Whole(file, bytes))
     }
 
     /// The files of the loaded modules, with those of this service first.
-    pub fn files_like(&self, service: &str) -> impl Iterator<Item = File> {
+    pub fn files_like(&self, service: &str) -> impl Iterator<Item = StoredFile> {
         let mut all = self.all();
         all.sort_by_key(|it| it.1.is_retired() || it.1.name() != service);
         all.into_iter().filter_map(|it| self.file(it.0))
@@ -359,7 +348,7 @@ impl Programs {
     pub fn hashes(&self, digest: Digest) -> Option<Message> {
         let mut known = lock_mutex(&self.hashes);
         if let Entry::Vacant(unknown) = known.entry(digest) {
-            let file = BuildFile::whole(self.file(digest)?).ok()?;
+            let file = self.whole(digest)?;
             let module = Module { name: String::new(), digest, bytes: file.bytes() };
             let hash = |(number, at): (u32, u32)| {
                 let end = at + (module.bytes - at).min(CHUNK_BYTES as u32);
@@ -374,16 +363,16 @@ impl Programs {
         Some(transfer::Message::ModuleHashes(digest, known.get(&digest)?.clone()).into())
     }
 
-    fn file(&self, digest: Digest) -> Option<File> {
+    fn file(&self, digest: Digest) -> Option<StoredFile> {
         let loaded = read_lock(&self.loaded);
-        let file = loaded.get(&digest).and_then(|(_, file)| file.try_clone().ok());
+        let file = loaded.get(&digest).map(|it| it.1.clone());
         // Modules that are not loaded are served too, because an audit asks for retired builds.
-        file.or_else(|| self.paths(digest).find_map(|path| File::open(path).ok()))
+        file.or_else(|| self.paths(digest).find_map(|path| StoredFile::open(&path).ok()))
     }
 }
 
 /// Builds with one executable share its unpacked files.
-fn discard_unless_shared(program: &Program, loaded: &BTreeMap<Digest, (Arc<Program>, File)>) {
+fn discard_unless_shared(program: &Program, loaded: &BTreeMap<Digest, (Arc<Program>, StoredFile)>) {
     let executable = |it: &Program| Some(it.native()?.bundle().program());
     if loaded.values().all(|(other, _)| executable(other) != executable(program)) {
         program.native().inspect(|sandbox| sandbox.discard_files_when_dropped());
@@ -504,7 +493,10 @@ mod tests {
         std::os::unix::fs::symlink(&key, path.with_added_extension("part")).unwrap();
         let programs = programs_in(home.path(), home.path());
         // A first attempt may fail, as long as it clears the way for the next.
-        programs.save(digest, b"module").or_else(|_| programs.save(digest, b"module")).unwrap();
+        programs
+            .save(digest, &b"module"[..])
+            .or_else(|_| programs.save(digest, &b"module"[..]))
+            .unwrap();
         assert_eq!(fs::read_to_string(key).unwrap(), "secret");
         assert_eq!(fs::read_to_string(path).unwrap(), "module");
     }

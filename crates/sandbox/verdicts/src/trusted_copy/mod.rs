@@ -13,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use cordon_replay::StoredFile;
 use memmap2::{Mmap, MmapOptions};
 
 use crate::Error;
@@ -53,7 +54,8 @@ impl TrustedCopy {
         extension: &str,
         part: impl FnOnce(&mut dyn Read) -> Result<Vec<u8>, Error>,
     ) -> Result<TrustedCopy, Error> {
-        let hash = || Ok(blake3::Hasher::new().update_reader(File::open(original)?)?.finalize());
+        let read = || StoredFile::open(original).map(|it| it.reader(0));
+        let hash = || Ok(blake3::Hasher::new().update_reader(read()?)?.finalize());
         let began = SystemTime::now();
         let (digest, file) = find_checked(original, folder, extension, began).unzip();
         let version = source::version(original);
@@ -61,7 +63,7 @@ impl TrustedCopy {
         let digest = known.map_or_else(hash, Ok).map_err(Error::file(original))?;
         let path = folder.join(format!("{digest}.{extension}"));
         let make = || {
-            let file = File::open(original).map_err(Error::file(original))?;
+            let file = read().map_err(Error::file(original))?;
             let mut reader = Hashed(file, blake3::Hasher::new());
             let (bytes, Hashed(rest, mut hasher)) = (part(&mut reader), reader);
             hasher.update_reader(rest).map_err(Error::file(original))?;
@@ -86,9 +88,9 @@ impl TrustedCopy {
 }
 
 /// Hashes what is read from a file.
-struct Hashed(File, blake3::Hasher);
+struct Hashed<R>(R, blake3::Hasher);
 
-impl Read for Hashed {
+impl<R: Read> Read for Hashed<R> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         self.0.read(into).inspect(|&length| _ = self.1.update(&into[..length]))
     }
