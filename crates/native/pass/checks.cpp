@@ -196,6 +196,10 @@ void emitLabel(Instruction *before, ArrayRef<uint64_t> keys, Function *function 
 
 } // namespace
 
+void labelStart(Function &function) {
+    emitLabel(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), CORDON_ACCESS_IS_NO_CALL | CORDON_ACCESS_ENDS, &function);
+}
+
 SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) const {
     SmallVector<Access, 2> found;
     if (instruction.hasMetadata(LLVMContext::MD_nosanitize) || namesOccupant(instruction)) return found;
@@ -345,7 +349,7 @@ void Checker::run() {
     for (BasicBlock *block : blocks) keepApart(*block);
     if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return isRealCall(*each); }))
         checkDepth();
-    emitLabel(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), CORDON_ACCESS_IS_NO_CALL | CORDON_ACCESS_ENDS, &function);
+    labelStart(function);
 }
 
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {

@@ -71,4 +71,7 @@ private:
     llvm::SmallPtrSet<llvm::CallBase *, 16> labelledCalls;
 };
 
+// Keeps a crash in this function from being blamed on the last access of the one before it.
+void labelStart(llvm::Function &function);
+
 } // namespace cordon

@@ -70,8 +70,8 @@ void settleCopy(Function &copy, Function &original) {
 
 // The test is machine code that precedes the function's own. It therefore costs two instructions, leaves every
 // register as it was, and works for any parameters.
-void divertEntry(Function &original, Function &checked, Constant *flag) {
-    LLVMContext &context = original.getContext();
+void divertEntry(Function &function, Function &other, Constant *flag, bool whileClear) {
+    LLVMContext &context = function.getContext();
     IRBuilder<> builder(context);
     SmallVector<Constant *> code;
     uint64_t length = 0;
@@ -82,42 +82,52 @@ void divertEntry(Function &original, Function &checked, Constant *flag) {
     auto emitDistance = [&](Constant *target, uint64_t bytesAfter) {
         length += 4;
         Constant *distance = ConstantExpr::getSub(ConstantExpr::getPtrToInt(target, builder.getInt64Ty()),
-                                                  ConstantExpr::getPtrToInt(&original, builder.getInt64Ty()));
+                                                  ConstantExpr::getPtrToInt(&function, builder.getInt64Ty()));
         distance = ConstantExpr::getSub(distance, builder.getInt64(length + bytesAfter));
         code.push_back(ConstantExpr::getTrunc(distance, builder.getInt32Ty()));
     };
-    if (original.getParent()->getModuleFlag("cf-protection-branch")) emitBytes({0xf3, 0x0f, 0x1e, 0xfa}); // endbr64
+    if (function.getParent()->getModuleFlag("cf-protection-branch")) emitBytes({0xf3, 0x0f, 0x1e, 0xfa}); // endbr64
     emitBytes({0x80, 0x3d}); // cmpb $0, flag(%rip)
     emitDistance(flag, 1);
-    emitBytes({0x00, 0x0f, 0x85}); // jne checked
-    emitDistance(&checked, 0);
-    original.setPrologueData(ConstantStruct::getAnon(code, /*Packed=*/true));
+    emitBytes({0x00, 0x0f, uint8_t(whileClear ? 0x84 : 0x85)}); // je or jne other
+    emitDistance(&other, 0);
+    function.setPrologueData(ConstantStruct::getAnon(code, /*Packed=*/true));
 }
 
-static std::string exportedName(const Function &original) { return (original.getName() + ExportedSuffix).str(); }
+static std::string exportedName(const Function &original, bool isQuiet) {
+    return (original.getName() + (isQuiet ? ".quiet" : ".checked") + ExportedSuffix).str();
+}
 
 // An assembler reads more into a name with other characters.
 static bool hasPlainName(const Function &function) {
     return all_of(function.getName(), [](char each) { return isAlnum(each) || each == '_'; });
 }
 
-void exportCopy(Function &copy, Function &original) {
+void exportCopies(const Copies &copies, Function &original) {
     if (!original.hasExternalLinkage() || original.hasComdat() || !hasPlainName(original)) return;
-    GlobalAlias::create(GlobalValue::WeakAnyLinkage, exportedName(original), &copy)
-        ->setVisibility(GlobalValue::HiddenVisibility);
+    for (const bool isQuiet : {false, true}) {
+        GlobalAlias::create(GlobalValue::WeakAnyLinkage, exportedName(original, isQuiet), copies.of(isQuiet))
+            ->setVisibility(GlobalValue::HiddenVisibility);
+    }
     // A crash report can name only the functions that the dynamic linker sees.
-    if (!original.hasHiddenVisibility())
-        GlobalAlias::create(GlobalValue::WeakAnyLinkage, original.getName() + ".armed", &copy);
+    if (original.hasHiddenVisibility()) return;
+    GlobalAlias::create(GlobalValue::WeakAnyLinkage, original.getName() + ".armed", copies.checked);
+    if (copies.quiet != copies.checked) GlobalAlias::create(GlobalValue::WeakAnyLinkage, original.getName() + ".logged", copies.quiet);
 }
 
-// The linker or the loader may bind the callee's name to something else. So the call goes straight to the copy only
-// once the runtime has seen that the callee jumps there, and has set a flag.
-static void callExportedCopy(CallBase &call, Function &callee) {
-    Module &module = *callee.getParent();
-    const Runtime runtime(module);
-    auto *copy = cast<Function>(module.getOrInsertFunction(exportedName(callee), callee.getFunctionType()).getCallee());
+static Function *exportedCopy(Function &callee, bool isQuiet) {
+    auto *copy = cast<Function>(callee.getParent()->getOrInsertFunction(exportedName(callee, isQuiet), callee.getFunctionType()).getCallee());
     copy->setLinkage(GlobalValue::ExternalWeakLinkage);
     copy->setVisibility(GlobalValue::HiddenVisibility);
+    return copy;
+}
+
+// The linker or the loader may bind the callee's name to something else. So the call goes straight to a copy only
+// once the runtime has seen that the callee jumps to the quiet one, and has set a flag.
+static void callExportedCopy(CallBase &call, Function &callee, bool isQuiet) {
+    Module &module = *callee.getParent();
+    const Runtime runtime(module);
+    Function *copy = exportedCopy(callee, isQuiet);
     GlobalVariable *isLinked = runtime.flag(("cordon_linked." + callee.getName()).str());
     // Together they take a few lines of the processor's cache. Among the program's variables, each took its own.
     isLinked->setSection("cordon_links");
@@ -130,11 +140,11 @@ static void callExportedCopy(CallBase &call, Function &callee) {
     choice->setCondition(builder.CreateIsNotNull(builder.CreateAnd({load(isLinked), load(runtime.armed())})));
     builder.SetInsertPoint(&call);
     runtime.callSparingly(builder, call.mayWriteToMemory() ? "cordon_check_writing_link" : "cordon_check_link",
-                          {&callee, copy, isLinked});
+                          {&callee, exportedCopy(callee, /*isQuiet=*/true), isLinked});
     bookkeeping(&call);
 }
 
-void callCheckedCopies(Function &copy, const MapVector<Function *, Function *> &checked) {
+void callCopies(Function &copy, const AllCopies &all, bool isQuiet) {
     static const TargetLibraryInfoImpl library(Triple(copy.getParent()->getTargetTriple()));
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
         auto *call = dyn_cast<CallBase>(instruction);
@@ -148,12 +158,12 @@ void callCheckedCopies(Function &copy, const MapVector<Function *, Function *> &
             bool isOrdinary = !call->doesNotReturn() && !call->hasFnAttr(Attribute::ReturnsTwice);
             // Unoptimised code would keep both calls' values in its frame.
             if (!isLibrary && isOrdinary && !call->isMustTailCall() && !copy.hasOptNone())
-                callExportedCopy(*call, *callee);
+                callExportedCopy(*call, *callee, isQuiet);
             continue;
         }
         // The linker may discard or replace any other definition.
         if (!callee->isDSOLocal() || !callee->hasExactDefinition() || callee->hasComdat()) continue;
-        if (Function *target = checked.lookup(callee)) call->setCalledFunction(target);
+        if (Function *target = all.lookup(callee).of(isQuiet)) call->setCalledFunction(target);
     }
 }
 

@@ -14,14 +14,22 @@ llvm::Function *cloneForChecks(llvm::Function &original);
 // Gives a copy the linkage, section and attributes that suit it.
 void settleCopy(llvm::Function &copy, llvm::Function &original);
 
-// Makes `original` jump to `checked` while the byte at `flag` is set.
-void divertEntry(llvm::Function &original, llvm::Function &checked, llvm::Constant *flag);
+// Makes `function` jump to `other` while the byte at `flag` is set, or with `whileClear`, while it is not.
+void divertEntry(llvm::Function &function, llvm::Function &other, llvm::Constant *flag, bool whileClear = false);
 
-// Gives the copy a name by which other files' copies can call it.
-constexpr const char *ExportedSuffix = ".checked.entry";
-void exportCopy(llvm::Function &copy, llvm::Function &original);
+// The copies that an armed program runs in a function's place. If it has no quiet copy, the checked one stands for that too.
+struct Copies {
+    llvm::Function *checked = nullptr, *quiet = nullptr;
 
-// Makes a copy call other checked copies directly, and not by way of their dormant functions.
-void callCheckedCopies(llvm::Function &copy, const llvm::MapVector<llvm::Function *, llvm::Function *> &checked);
+    llvm::Function *of(bool isQuiet) const { return isQuiet ? quiet : checked; }
+};
+using AllCopies = llvm::MapVector<llvm::Function *, Copies>;
+
+// Gives the copies names by which other files' copies can call them.
+constexpr const char *ExportedSuffix = ".cordon.entry";
+void exportCopies(const Copies &copies, llvm::Function &original);
+
+// Makes a copy call other copies of its own kind directly, and not by way of their dormant functions.
+void callCopies(llvm::Function &copy, const AllCopies &all, bool isQuiet);
 
 } // namespace cordon

@@ -1,15 +1,17 @@
 // The compiler pass that `cordon cc` loads into clang. `journal/decisions/native-checks.md` gives the design.
 //
 // Before the optimiser, it names the places in the source, and marks the calls that allocate. After the optimiser,
-// it gives each function a checked copy, which runs only while the program is armed.
+// it gives each function a checked copy and a quiet one, which run only while the program is armed.
 #include <memory>
 
+#include "llvm/ADT/SmallVectorExtras.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/Verifier.h"
 #include "llvm/Passes/PassBuilder.h"
 #include "llvm/Passes/PassPlugin.h"
 #include "llvm/TargetParser/Triple.h"
+#include "llvm/Transforms/Utils/Cloning.h"
 #include "llvm/Transforms/Utils/Local.h"
 
 #include "checks.h"
@@ -86,19 +88,23 @@ public:
             if (needsCopy(function)) functions.push_back(&function);
         }
         for (Function *function : functions) prepare(*function);
-        for (Function *function : functions) gates.announceWork(*function);
         globals = padGlobals(module, names.sites, unit);
         requireWrappedLibraries(module);
         waits = std::make_unique<Waits>(module);
         for (Function *function : functions) {
-            markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
+            Function *checked = cloneForChecks(*function);
+            copies[function] = {checked, checked};
+            markJumps(*checked, /*isChecked=*/true);
             // This would hide a jump from `markJumps`, which leaves an ordinary call for targets in the C library.
-            indirectCalls.expose(*checked[function]);
+            indirectCalls.expose(*checked);
             // Any other dormant function keeps its tail calls, since nothing is added to its end.
             if (waits->livesLong(*function)) markJumps(*function, /*isChecked=*/false);
         }
         for (Function *function : functions) instrument(*function);
         gates.emit();
+        for (const Copies &each : make_second_range(copies)) {
+            if (each.quiet != each.checked) callCopies(*each.quiet, copies, /*isQuiet=*/true);
+        }
         undo::instrument(module, cloned);
         mentionReplacedCallees();
         rooms.offer(names.sites, unit);
@@ -164,28 +170,86 @@ private:
         return below;
     }
 
+    // A function that lives long would soon leave its quiet copy for good. Unoptimised frames would grow too much.
+    bool wantsQuietCopy(const Function &original) const {
+        // `-fcordon-always-alert` is described in compiler/src/switches.rs.
+        if (getenv("CORDON_ALWAYS_ALERT")) return false;
+        return !isHarness() && !original.hasOptNone() && !waits->livesLong(original) && canAlwaysResume(original);
+    }
+
+    // Pads the function's frame, and gives it a resumed copy if it has any points.
+    Resumed addResumedCopy(Function &function, Function &original, const Points &points, Variables &frame, bool isPublished) {
+        if (!points.empty()) shareTypeNumbers(function);
+        if (isPublished || !points.empty()) frame = padFrame(function, names.sites, /*isResumable=*/true);
+        clearMargins(function, frame);
+        if (points.empty()) return {};
+        Resumed resumed = makeResumable(function, points, frame);
+        resumed.function->setName(original.getName() + ".resumed");
+        indirectCalls.expose(*resumed.function);
+        addChecks(*resumed.function, original, resumed.frame, resumed.start);
+        joinFrame(*resumed.function, {});
+        cloned.back().clones.push_back(resumed.function);
+        return resumed;
+    }
+
+    // It keeps the undo log, and puts its variables on record, since a named site may be given one. `tests` come to read `gate`.
+    void finishQuietCopy(Function &quiet, Function &original, Variables &frame, ArrayRef<LoadInst *> tests, Constant *gate) {
+        quiet.setName(original.getName() + ".quiet");
+        for (LoadInst *test : tests) {
+            test->setOperand(LoadInst::getPointerOperandIndex(), gate);
+            // The back end must not move it ahead of a load that hears from another thread.
+            test->setVolatile(true);
+        }
+        settleCopy(quiet, original);
+        markJumps(quiet, /*isChecked=*/true);
+        indirectCalls.expose(quiet);
+        publishFrame(&*quiet.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), frame, names.sites, unit, /*isChecked=*/false);
+        joinFrame(quiet, frame);
+        labelStart(quiet);
+        Copies &own = copies[&original];
+        own.quiet = &quiet;
+        divertEntry(quiet, *own.checked, gate);
+        divertEntry(*own.checked, quiet, gate, /*whileClear=*/true);
+        cloned.back().clones.push_back(&quiet);
+    }
+
+    // The quiet copy shares the original's resumed copy, so it is cloned from the original once that can resume. Returns the
+    // original's variables, if they are padded.
+    Variables addLaterCopies(Function &original, Constant *gate) {
+        const bool livesLong = waits->livesLong(original);
+        // `-fcordon-few-resumes` is described in compiler/src/switches.rs.
+        const Points ownPoints = livesLong || !getenv("CORDON_FEW_RESUMES") ? findResumePoints(original, *waits) : Points();
+        for (Instruction *point : ownPoints) cloned.back().resumePoints.push_back(cast<CallBase>(point));
+        Variables ownFrame, quietFrame;
+        if (!wantsQuietCopy(original)) {
+            addResumedCopy(original, original, ownPoints, ownFrame, livesLong);
+        } else if (ownPoints.empty()) {
+            Function &quiet = *cloneForChecks(original);
+            const Resumed resumed = addResumedCopy(quiet, original, findQuietPoints(quiet), quietFrame, /*isPublished=*/true);
+            finishQuietCopy(quiet, original, quietFrame, to_vector(make_second_range(resumed.tests)), gate);
+            clearMargins(original, ownFrame);
+        } else {
+            Points points = findQuietPoints(original);
+            points.set_union(ownPoints);
+            const Resumed resumed = addResumedCopy(original, original, points, ownFrame, /*isPublished=*/true);
+            ValueToValueMapTy clones;
+            Function &quiet = *CloneFunction(&original, clones);
+            for (const auto &[storage, variable] : ownFrame) quietFrame[clones[storage]] = variable;
+            auto cloneOf = [&](const auto &test) { return cast<LoadInst>(clones[test.second]); };
+            finishQuietCopy(quiet, original, quietFrame, map_to_vector(resumed.tests, cloneOf), gate);
+            keepOnly(ownPoints, original, resumed);
+        }
+        return ownFrame;
+    }
+
     void instrument(Function &original) {
-        Function &copy = *checked[&original];
+        Function &copy = *copies[&original].checked;
         cloned.push_back({&original, {&copy}, {}});
-        Constant *gate = gates.add(original);
+        Constant *gate = isHarness() ? nullptr : gates.add();
         Function *below = checkCopy(copy, original, /*followsUnknowns=*/false);
         Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
-        const bool livesLong = waits->livesLong(original);
-        // `-fcordon-few-resumes` is described in compiler/src/switches.rs.
-        const bool mayResume = livesLong || !getenv("CORDON_FEW_RESUMES");
-        const SmallVector<CallBase *> points = mayResume ? findResumePoints(original, *waits) : SmallVector<CallBase *>();
-        if (!points.empty()) shareTypeNumbers(original);
-        Variables ownFrame;
-        if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
-        clearMargins(original, ownFrame);
-        if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame, gate);
-            resumed.function) {
-            indirectCalls.expose(*resumed.function);
-            addChecks(*resumed.function, original, resumed.frame, resumed.start);
-            joinFrame(*resumed.function, {});
-            cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
-        }
+        Variables ownFrame = addLaterCopies(original, gate);
         if (below) cloned.back().clones.push_back(below);
         if (follower) {
             indirectCalls.expose(*follower);
@@ -193,7 +257,7 @@ private:
             divertEntry(copy, *follower, Runtime(module).flag("cordon_follows"));
             cloned.back().clones.push_back(follower);
         }
-        if (livesLong) {
+        if (waits->livesLong(original)) {
             publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit,
                          /*isChecked=*/false);
         } else {
@@ -201,8 +265,8 @@ private:
         }
         if (!ownFrame.empty()) joinFrame(original, ownFrame);
         guardPoolHooks(original);
-        divertEntry(original, copy, gate);
-        exportCopy(copy, original);
+        divertEntry(original, *copies[&original].quiet, Runtime(module).armed());
+        exportCopies(copies[&original], original);
     }
 
     void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start, bool followsUnknowns = false) {
@@ -210,9 +274,8 @@ private:
         publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
         if (followsUnknowns) followUnknowns(copy, frame, globals);
         Checker(copy, frame, globals, names.sites, unit).run();
-        // The checks tell from a function's calls what its reads are for, so these must come later.
-        gates.watch(copy, *waits);
-        callCheckedCopies(copy, checked);
+        // The checks tell from a function's calls what its reads are for, so this must come later.
+        callCopies(copy, copies, /*isQuiet=*/false);
     }
 
     Module &module;
@@ -224,7 +287,7 @@ private:
     Variables globals;
     Rooms rooms;
     Gaps gaps;
-    MapVector<Function *, Function *> checked;
+    AllCopies copies;
     std::vector<undo::Cloned> cloned;
 };
 

@@ -50,7 +50,6 @@ Waits::Waits(Module &module) {
     for (const Function &function : module) {
         LibFunc known;
         bool isUnknown = !function.hasExactDefinition() && !function.isIntrinsic() && function.getName() != PoolHook &&
-                         function.getName() != "cordon_check_work" &&
                          (function.isDeclaration() || function.isInterposable()) &&
                          !library.getLibFunc(function.getName(), known);
         auto callsPointer = [&](const Instruction &instruction) {
@@ -152,18 +151,23 @@ bool needsOwnFrame(const Instruction &instruction) {
                                      intrinsic->getIntrinsicID());
 }
 
+// A landing pad's translation of its type numbers must stay with it.
+Instruction *placeAfter(Instruction &point) {
+    if (auto *call = dyn_cast<CallBase>(&point)) return afterCall(*call);
+    Instruction *next = point.getNextNode();
+    while (isa<LandingPadInst>(point) && !next->isTerminator() && !next->mayReadOrWriteMemory()) next = next->getNextNode();
+    return next;
+}
+
 class Builder {
 public:
-    Builder(Function &function, const Variables &frame, Constant *gate)
-        : original(function), frame(frame), gate(gate), runtime(*function.getParent()), builder(function.getContext()) {}
+    Builder(Function &function, const Variables &frame)
+        : original(function), frame(frame), runtime(*function.getParent()), builder(function.getContext()) {}
 
-    Resumed run(ArrayRef<CallBase *> calls) {
-        DenseMap<BasicBlock *, CallBase *> callBefore;
-        for (CallBase *call : calls) {
-            Instruction *next = afterCall(*call);
-            BasicBlock *rest = next->getParent()->splitBasicBlock(next);
-            points[rest];
-            callBefore[rest] = call;
+    Resumed run(const Points &given) {
+        for (Instruction *point : given) {
+            Instruction *next = placeAfter(*point);
+            points[next->getParent()->splitBasicBlock(next)];
         }
         for (Argument &parameter : original.args()) noteWhereLive(parameter, nullptr);
         for (Instruction &instruction : instructions(original)) {
@@ -171,8 +175,7 @@ public:
         }
         for (auto &point : points) bufferBytes = std::max(bufferBytes, bytesFor(point.second));
         Resumed resumed = copy();
-        divert(*resumed.function);
-        for (auto &point : points) resumed.points.push_back(callBefore[point.first]);
+        for (auto [point, test] : zip(given, divert(*resumed.function))) resumed.tests.emplace_back(point, test);
         return resumed;
     }
 
@@ -329,7 +332,8 @@ private:
         return list;
     }
 
-    void divert(Function &resumed) {
+    SmallVector<LoadInst *> divert(Function &resumed) {
+        SmallVector<LoadInst *> tests;
         LLVMContext &context = original.getContext();
         builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
         if (DISubprogram *scope = original.getSubprogram())
@@ -356,16 +360,16 @@ private:
             chosen->addIncoming(builder.getInt32(number), leave);
 
             builder.SetInsertPoint(jump);
-            Value *isArmed =
-                builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), gate)));
+            tests.push_back(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), runtime.armed())));
+            Value *isArmed = builder.CreateIsNotNull(tests.back());
             builder.CreateCondBr(isArmed, leave, point.first, MDBuilder(context).createUnlikelyBranchWeights());
             jump->eraseFromParent();
         }
+        return tests;
     }
 
     Function &original;
     const Variables &frame;
-    Constant *gate;
     Runtime runtime;
     IRBuilder<> builder;
     // `va_start` works only in the original, so the copy is given a list that it copies instead.
@@ -379,16 +383,33 @@ private:
     MapVector<BasicBlock *, SmallVector<Value *>> points;
 };
 
-} // namespace
+// Only a call that does no more than use its arguments is sure not to allocate, free or hear from another thread.
+bool mayBringNamedObject(const Instruction &instruction) {
+    if (instruction.hasMetadata(LLVMContext::MD_nosanitize) || isa<IntrinsicInst, CallBrInst>(instruction)) return false;
+    if (auto *call = dyn_cast<CallBase>(&instruction)) {
+        const Function *callee = call->getCalledFunction();
+        const bool isLocal = call->onlyReadsMemory() || call->onlyAccessesArgMemory();
+        const bool mayHear = callee && !callee->isDeclaration() && !callee->hasNoSync();
+        return (!isLocal || mayHear) && !call->doesNotReturn() && !call->isMustTailCall();
+    }
+    if (auto *load = dyn_cast<LoadInst>(&instruction))
+        return !load->isSimple() && !isa<AllocaInst>(getUnderlyingObject(load->getPointerOperand()));
+    return isa<AtomicRMWInst, AtomicCmpXchgInst, FenceInst, LandingPadInst>(instruction);
+}
 
-SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits) {
-    auto waitsAt = [&](const Instruction &instruction) {
-        auto *call = dyn_cast<CallBase>(&instruction);
-        return call && !call->isMustTailCall() && waits.mayWait(*call);
-    };
+// A checked caller tells the runtime of the array that such an argument belongs to.
+bool passesElement(const Instruction &instruction) {
+    auto isElement = [](const Value *value) { return isa<GetElementPtrInst>(value) && !cast<GetElementPtrInst>(value)->hasAllConstantIndices(); };
+    return isa<CallBase>(instruction) && any_of(cast<CallBase>(instruction).args(), isElement);
+}
+
+using Test = function_ref<bool(const Instruction &)>;
+
+Points findPoints(Function &function, Test waitsAt, Test alsoNeedsCheck) {
     const bool lendsToAll = storesArray(function);
     auto needsCheck = [&](const Instruction &instruction) {
-        return touchesMemory(instruction) || (lendsToAll && isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction));
+        return touchesMemory(instruction) || alsoNeedsCheck(instruction) ||
+               (lendsToAll && isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction));
     };
     Blocks needChecks, needOwnFrame;
     for (BasicBlock &block : function) {
@@ -399,7 +420,7 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
     addPredecessors(needChecks, [&](const BasicBlock *block) { return none_of(*block, waitsAt); });
     addPredecessors(needOwnFrame, [](const BasicBlock *) { return true; });
 
-    SmallVector<CallBase *> points;
+    Points points;
     for (BasicBlock &block : function) {
         bool isNeeded = any_of(successors(&block), [&](BasicBlock *next) { return needChecks.contains(next); });
         bool isPossible = none_of(successors(&block), [&](BasicBlock *next) { return needOwnFrame.contains(next); });
@@ -408,7 +429,7 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
             auto *call = dyn_cast<CallBase>(&instruction);
             bool isCheckpoint = call && !call->isMustTailCall() && undo::readsInput(*call);
             bool isPoint = (waitsAt(instruction) && std::exchange(isNeeded, false)) || isCheckpoint;
-            if (isPoint && isPossible) points.push_back(call);
+            if (isPoint && isPossible) points.insert(&instruction);
             isNeeded |= needsCheck(instruction);
             isPossible &= !needsOwnFrame(instruction);
         }
@@ -416,8 +437,31 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
     return points;
 }
 
-Resumed makeResumable(Function &function, ArrayRef<CallBase *> points, const Variables &frame, Constant *gate) {
-    return Builder(function, frame, gate).run(points);
+} // namespace
+
+Points findResumePoints(Function &function, const Waits &waits) {
+    auto waitsAt = [&](const Instruction &instruction) {
+        auto *call = dyn_cast<CallBase>(&instruction);
+        return call && !call->isMustTailCall() && waits.mayWait(*call);
+    };
+    return findPoints(function, waitsAt, [](const Instruction &) { return false; });
+}
+
+Points findQuietPoints(Function &function) { return findPoints(function, mayBringNamedObject, passesElement); }
+
+bool canAlwaysResume(const Function &function) { return none_of(instructions(function), needsOwnFrame); }
+
+Resumed makeResumable(Function &function, const Points &points, const Variables &frame) { return Builder(function, frame).run(points); }
+
+void keepOnly(const Points &kept, Function &function, const Resumed &resumed) {
+    for (auto [point, test] : resumed.tests) {
+        if (kept.contains(point)) continue;
+        auto *choice = cast<BranchInst>(test->getParent()->getTerminator());
+        auto *condition = cast<Instruction>(choice->getCondition());
+        ReplaceInstWithInst(choice, BranchInst::Create(choice->getSuccessor(1)));
+        RecursivelyDeleteTriviallyDeadInstructions(condition);
+    }
+    EliminateUnreachableBlocks(function);
 }
 
 } // namespace cordon

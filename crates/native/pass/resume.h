@@ -1,8 +1,10 @@
 // Lets a function that was entered while the program was dormant carry on in a checked copy. An event loop, or a
-// thread that waits for its client, would otherwise handle its next input unchecked.
+// thread that waits for its client, would otherwise handle its next input unchecked. A quiet copy does the same once
+// the process has become alert.
 #pragma once
 
 #include "llvm/ADT/DenseSet.h"
+#include "llvm/ADT/SetVector.h"
 #include "llvm/IR/Function.h"
 
 #include "variables.h"
@@ -27,21 +29,28 @@ private:
 // Whether the program must look for a new table after the call. Input may also come from another thread or process.
 bool mayBringInput(const llvm::CallBase &call);
 
+using Points = llvm::SmallSetVector<llvm::Instruction *, 8>;
+
 // The calls that may wait, and are followed by an access before the next such call.
-llvm::SmallVector<llvm::CallBase *> findResumePoints(llvm::Function &function, const Waits &waits);
+Points findResumePoints(llvm::Function &function, const Waits &waits);
+// The same for a quiet copy. Its points are all that may make a named object, or learn of one that another thread has made.
+Points findQuietPoints(llvm::Function &function);
+// Whether the function could resume at any of its points.
+bool canAlwaysResume(const llvm::Function &function);
 
 struct Resumed {
     llvm::Function *function = nullptr;
     // The original's variables, and the place from which the copy knows their addresses.
     Variables frame;
     llvm::Instruction *start = nullptr;
-    // The calls that got their test.
-    llvm::SmallVector<llvm::CallBase *> points;
+    // Each point, with the load of the flag that follows it.
+    llvm::SmallVector<std::pair<llvm::Instruction *, llvm::LoadInst *>> tests;
 };
 
-// Makes `function` test the byte at `gate` after each of `points`, and if it is set, call the returned copy of the rest of
+// Makes `function` test whether the program is armed after each of `points`, and if so, call the returned copy of the rest of
 // itself. The copy has no checks yet.
-Resumed makeResumable(llvm::Function &function, llvm::ArrayRef<llvm::CallBase *> points, const Variables &frame,
-                      llvm::Constant *gate);
+Resumed makeResumable(llvm::Function &function, const Points &points, const Variables &frame);
+// Takes the tests of all other points out again.
+void keepOnly(const Points &kept, llvm::Function &function, const Resumed &resumed);
 
 } // namespace cordon

@@ -7,11 +7,13 @@
 
 #include "llvm/Analysis/CaptureTracking.h"
 #include "llvm/Analysis/ValueTracking.h"
+#include "llvm/IR/DebugInfoMetadata.h"
 #include "llvm/IR/IRBuilder.h"
 #include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/MDBuilder.h"
+#include "llvm/Support/xxhash.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
@@ -77,6 +79,14 @@ std::optional<Effects> effectsOfCall(const CallBase &call) {
     return effects;
 }
 
+// A number for the call's place in the source, which all copies of its function share.
+uint64_t placeOf(const CallBase &call) {
+    std::string place = call.getCalledOperand()->getName().str();
+    for (const DILocation *at = call.getDebugLoc(); at; at = at->getInlinedAt())
+        place += (" " + at->getFilename() + ":" + Twine(at->getLine()) + ":" + Twine(at->getColumn())).str();
+    return xxh3_64bits(place);
+}
+
 class Logger {
 public:
     Logger(Function &function, const SmallPtrSetImpl<const Function *> &logging)
@@ -86,6 +96,10 @@ public:
 
     void logEverything() {
         noteVariables();
+        if (function.getName().ends_with(".resumed")) {
+            before(function.front().getTerminator());
+            runtime.callSparingly(builder, "cordon_undo_resumed", {});
+        }
         SmallPtrSet<const Instruction *, 32> saved;
         for (const Run &run : findRuns(function, [&](const Value *pointer) { return needsEntry(pointer); })) {
             before(run.stores.front());
@@ -439,7 +453,7 @@ private:
         SmallVector<Use *> uses(make_pointer_range(call.uses()));
         before(call.getNextNode());
         Value *result = asSize(builder.CreateBitCast(&call, builder.getIntNTy(bits)));
-        result = runtime.call(builder, "cordon_undo_reading", {result, filled, bytes}, builder.getInt64Ty());
+        result = runtime.call(builder, "cordon_undo_reading", {result, filled, bytes, builder.getInt64(placeOf(call))}, builder.getInt64Ty());
         result = builder.CreateBitCast(builder.CreateTrunc(result, builder.getIntNTy(bits)), call.getType());
         for (Use *use : uses) use->set(result);
     }
@@ -593,7 +607,7 @@ void instrument(Module &module, ArrayRef<Cloned> functions) {
         if (function.original->hasExactDefinition() && function.original->isDSOLocal()) logging.insert(function.original);
         for (Function *clone : function.clones) {
             // A detector runs most of the small functions that leave gaps.
-            const bool isCommon = clone == function.clones.front() || clone->getName().ends_with(".below");
+            const bool isCommon = clone == function.clones.front() || clone->getName().ends_with(".below") || clone->getName().ends_with(".quiet");
             clone->setSection(isCommon ? ClonesSection : RareClonesSection);
             logging.insert(clone);
         }

@@ -5,18 +5,14 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 6] = [
+const SWITCHES: [(&str, (&str, &str)); 5] = [
     // `pass/endings.h` says why these two are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
-    // An armed server runs plain code until it nears a signed bug. Where its traffic avoids the bug, it then keeps over 0.8
-    // of its plain speed, and not about half. This is off because the first attack finds no undo log: it often runs on
-    // harmlessly and is answered, and nothing proves that it ends no process. Turn it on where losing half of a tier's
-    // capacity is the greater risk. See `journal/decisions/quiet-level.md`.
-    ("-fcordon-quiet", ("CORDON_QUIET", "callers")),
-    // The same, but the callers of a named function do not count as near, so more signatures leave a server quiet. In
-    // trials the first attack ended processes that otherwise live, so turn it on only for workers that are replaced.
-    ("-fcordon-quiet=sites", ("CORDON_QUIET", "sites")),
+    // Functions get no quiet copies, so the program is smaller, and any signature makes it check everywhere. This is off because
+    // that halves a server's speed. Turn it on where size matters more, or to compare the two levels. See
+    // `journal/decisions/quiet-level.md`.
+    ("-fcordon-always-alert", ("CORDON_ALWAYS_ALERT", "")),
     // Plain code gives a pool's blocks no stand-ins, which are two thirds of what a dormant nginx pays. This is off because
     // a block that is older than its signature then has no bounds, and no pool block of plain code has margins for a short
     // read. Turn it on if pools last for one request. See `journal/decisions/dormant-cost.md`.

@@ -81,6 +81,7 @@ static __attribute__((noinline)) COLD_ENTRY void free_pieces(struct annex *annex
         if (piece->offset_in_parent >= to) break;
         if (piece->is_freed || piece->offset_in_parent + piece->bytes <= from) continue;
         cordon_undo_save(&piece->is_freed, sizeof piece->is_freed);
+        if (is_held_long(piece->origin)) cordon_levels_note_freed(piece->origin);
         piece->is_freed = true;
         watch(annex, piece);
     }
@@ -151,9 +152,11 @@ void cordon_annex_release(struct slot parent) {
     struct slot slot = slot_at(annex);
     cordon_undo_save((void *)link, sizeof(void *));
     *link = NULL;
-    unsigned roles = 0;
-    for (size_t left = cordon_mode ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
-    bool is_held = roles & (NAMED_FOR_FREED | HELD_FOR_SITE);
+    bool is_held = false;
+    for (size_t left = cordon_mode & MAY_HOLD_LONG ? annex->count : 0; left--;) {
+        const uint32_t origin = piece_at(annex, left)->origin;
+        if (is_held_long(origin)) is_held = true, cordon_levels_note_freed(origin);
+    }
     if (UNLIKELY(is_held || annex->has_marks)) {
         cordon_undo_save(slot_tag(slot), sizeof(uint32_t));
         set_tag(slot, block_bytes(slot), (is_held ? HELD_ANNEX_ORIGIN : ANNEX_ORIGIN) << CORDON_ORIGIN_SHIFT, BLOCK_MARKED);
@@ -192,5 +195,5 @@ bool cordon_annex_has_named(struct slot slot) {
     struct annex *annex = annex_in(slot);
     unsigned roles = 0;
     for (size_t left = annex ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
-    return roles & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+    return roles & NAMED_FOR_BOUNDS;
 }

@@ -36,7 +36,7 @@ void cordon_annex_release(struct slot parent);
 struct piece *cordon_annex_find(struct slot slot, const char *address);
 /* Marks the surroundings of the pieces that have become watched. */
 void cordon_annex_watch(struct slot slot);
-/* Whether a signature names the origin of any of its pieces. */
+/* Whether an overrun names the origin of any of its pieces. */
 bool cordon_annex_has_named(struct slot slot);
 static inline void cordon_annex_prefetch(struct slot slot) {
     __builtin_prefetch(slot_start(slot));

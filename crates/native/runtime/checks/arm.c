@@ -34,10 +34,13 @@ static unsigned needs_of(const struct cordon_unit *unit) {
         unsigned roles = roles_of(site->key);
         mode |= ARMED;
         if (roles & SITE_OF_BOUNDS && !(site->flags & CORDON_SITE_STATIC)) mode |= BOUNDS_EVERYTHING;
-        if (roles & SITE_OF_FREED) mode |= HOLDS_EVERYTHING;
+        if (roles & SITE_OF_FREED) mode |= HOLDS_EVERYTHING | MAY_HOLD_LONG;
         if (roles & SITE_OF_STALE) mode |= SCOPES_EVERYTHING;
     }
-    for (uint32_t at = 0; at < unit->origin_count; at++) mode |= roles_of(unit->origins[at]) ? ARMED : 0;
+    for (uint32_t at = 0; at < unit->origin_count; at++) {
+        const unsigned roles = roles_of(unit->origins[at]);
+        mode |= (roles ? ARMED : 0) | (roles & NAMED_FOR_FREED ? MAY_HOLD_LONG : 0);
+    }
     for (uint32_t at = 0; at < unit->global_count; at++) mode |= roles_of(unit->globals[at].key) ? ARMED : 0;
     return mode;
 }
@@ -47,8 +50,6 @@ static void add_to_filter(const struct cordon_site *site, unsigned roles) {
     cordon_site_filter.of_freed[word] |= next_filter.of_freed[word] |= roles & SITE_OF_FREED ? bit : 0;
     cordon_site_filter.named[word] |= next_filter.named[word] |= bit;
 }
-
-static bool is_range(const struct cordon_site *site) { return !site->bytes && !(site->flags & CORDON_SITE_STATIC); }
 
 /* A wrong length often reaches several of a file's copies, with objects that have no marks. So those get a close look. */
 static void suspect_ranges(const struct cordon_unit *unit) {
@@ -70,7 +71,7 @@ static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
             const struct cordon_site *first = site;
             while (first > unit->sites && first[-1].flags & CORDON_SITE_MERGED) first--;
             add_to_filter(first, roles_of(site->key));
-            has_named_range |= is_range(site) && roles_of(site->key) & SITE_OF_BOUNDS;
+            has_named_range |= is_named_range(site);
         }
         if (watches || mode & BOUNDS_EVERYTHING) mask |= CORDON_RECORDS_VARIABLES;
         unit->address_masks[number] = mask | (watches ? CORDON_FOLLOWS_SCOPES : 0);
@@ -121,8 +122,8 @@ static void enter_mode(unsigned mode) {
     while (older_blocks_need_marks && !cordon_is_marking && !cordon_mark_slice()) {}
     older_blocks_need_marks = false;
     cordon_watch_variables();
-    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode != 0;
     cordon_levels_reset();
+    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode != 0;
     if (mode) cordon_undo_arming(true);
 }
 

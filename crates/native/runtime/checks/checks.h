@@ -208,6 +208,7 @@ enum role {
     SITE_OF_STALE = 256,
     NAMED_FOR_STALE = 512,
     NAMED_TOGETHER = 1024, /* Only for a `pair_key`: one overrun has both that site and that object. */
+    NEEDS_ALERT = 2048,    /* The fault may be missed unless every function is checked. */
 };
 static inline uint64_t pair_key(uint64_t site, uint64_t object) { return site * 0x9e3779b97f4a7c15 ^ object; }
 
@@ -257,6 +258,8 @@ enum mode {
     HOLDS_EVERYTHING = 8,
     /* A named site may be given any variable after its scope, so every scope is followed. */
     SCOPES_EVERYTHING = 16,
+    /* Some origin is, or may become, one that `is_held_long`. */
+    MAY_HOLD_LONG = 32,
 };
 extern volatile uint8_t cordon_mode;
 
@@ -307,18 +310,25 @@ static inline bool is_held_long(uint32_t origin) {
 /* Returns the number of the first site from `at` on whose key a signature names, or else the count of sites. */
 uint32_t cordon_next_named(const struct cordon_unit *unit, uint32_t at);
 
-/* ---- levels.c, nearness.c and named_blocks.c */
+static inline bool is_range(const struct cordon_site *site) { return !site->bytes && !(site->flags & CORDON_SITE_STATIC); }
+static inline bool is_named_range(const struct cordon_site *site) { return is_range(site) && roles_of(site->key) & SITE_OF_BOUNDS; }
 
-/* Follows each change of the mode, the names or the units, under `cordon_units_lock`. An armed server is then alert. */
+/* ---- levels.c, gates.c and named_blocks.c */
+
+/* Follows each change of the mode, the names or the units, under `cordon_units_lock`. An armed process is then alert. */
 void cordon_levels_reset(void);
 void cordon_levels_forked(void);
+/* These make the process alert. The first comes before a named block or variable is made. The second comes before a block is
+ * freed whose origin `is_held_long`. */
+void cordon_levels_rise(void);
+void cordon_levels_note_freed(uint32_t origin);
 
-extern struct cordon_gates *cordon_gates;
 void cordon_gates_remove(const struct cordon_unit *unit);
-/* Whether all compiled code has gates, and every named object has a lifetime that the runtime can follow. */
-bool cordon_gates_cover_names(void);
-/* Leaves CORDON_GATE_NEAR only in the gates that need it. The server must be alert. */
-void cordon_find_near(void);
+void cordon_set_gates(uint8_t kept, uint8_t added);
+/* Gives CORDON_GATE_NAMED to just the functions that need it. The process must be alert. */
+void cordon_name_gates(void);
+/* Returns a named key of this program under which it can never be quiet, or 0. */
+uint64_t cordon_find_lasting_key(void);
 
 /* A block that is newer than its signature lies in a watched region, so the others need not be searched again. */
 void cordon_search_blocks_again(bool is_whole);

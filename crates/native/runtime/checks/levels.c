@@ -1,58 +1,36 @@
-/* Moves an armed server that was compiled with `-fcordon-quiet` between its two levels. An *alert* server checks and logs
- * everywhere, as any other armed server does. A *quiet* one runs plain code, except in the functions that nearness.c finds.
+/* Moves an armed process between its two levels. An *alert* one checks everywhere. A *quiet* one checks only the functions
+ * that have a named site or variable, and runs the quiet copies of the others. Both keep the same undo log, so a stopped
+ * request ends the same way at either.
  *
- * A thread that enters such a function, or returns to it from a wait, makes the whole process alert, and is *near* until it
- * next waits for events or for a job. The process becomes quiet at a wait for events if no thread is near, and no named object
- * exists. So every named site runs checked, and so does every use of a named object.
- * `journal/decisions/quiet-level.md` says what is lost. */
+ * A signature also covers its object at any other site. So a thread makes the process alert before it makes a block or a
+ * variable that an overrun names, or frees a block that a use after free names. Running functions then go on in their checked
+ * copies. That thread is *near* until it next waits or reads. The process becomes quiet again once no thread is near, and a
+ * search has found no such object. `journal/decisions/quiet-level.md` has the rules that lost. */
 #include <errno.h>
 #include <stdatomic.h>
-#include <string.h>
-#include <time.h>
 
 #include "checks.h"
-#include "cordon_upcalls.h"
+#include "cordon_undo.h"
 
-enum {
-    /* A server that nears a bug in most turns of its loop would otherwise change its level twice in each. */
-    WAITS_AFTER_NEARING = 2,
-    WAITS_AFTER_REFUSAL = 64,
-    /* Only the first attack of a series then finds the server quiet. */
-    SECONDS_AFTER_STOP = 60,
-};
+/* A server that often makes a named object would otherwise spend its time on changing levels. */
+enum { WAITS_BEFORE_CALMING = 64 };
 
-/* A server that is dormant, or can never be quiet under its signatures, is FIXED. */
-static _Atomic enum { FIXED, ALERT, CALMING, QUIET } level;
+volatile enum cordon_level cordon_level;
 static _Atomic unsigned near_threads, waits_left;
 /* What has happened since the last attempt to become quiet. */
-static _Atomic bool has_new_names, has_neared, has_stopped, has_renamed_block;
-/* A pointer to it may be anywhere, for good. */
-static _Atomic bool has_freed_named_block;
-static time_t alert_until;
+static _Atomic bool has_new_names, has_neared, needs_whole_search;
+/* The origin of a named block that has been freed. A pointer to that may be anywhere, for good. */
+static _Atomic uint32_t freed_origin;
 static __thread bool is_near;
 
-static void set_gates(uint8_t kept, uint8_t added) {
-    for (const struct cordon_gates *list = cordon_gates; list; list = list->next) {
-        uint8_t *gates = list->gates;
-        for (size_t at = 0, count = list->count; at < count; at++) gates[at] = (gates[at] & kept) | added;
-    }
-}
-
-static void set_alert(bool is_alert) {
-    set_gates(CORDON_GATE_NEAR | CORDON_GATE_CHECKED, is_alert ? CORDON_GATE_ALERT : 0);
-    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = is_alert;
-}
-
-/* Units are often added by the hundred, so every function only counts as near until the first of them asks. */
+/* Units are often added by the hundred, so the gates are worked out only at the next wait. */
 void cordon_levels_reset(void) {
-    if (!cordon_gates) return;
     const bool may_calm = cordon_mode && !(cordon_mode & WATCHES_EVERYTHING);
+    if (cordon_level == CORDON_LEVEL_QUIET) cordon_set_gates(0, CORDON_GATE_ALERT);
     has_new_names = may_calm;
-    set_gates(0, (cordon_mode ? CORDON_GATE_ALERT : 0) | (may_calm ? CORDON_GATE_NEAR : 0));
-    if (level == QUIET && cordon_mode) set_alert(true), cordon_undo_arming(true);
     waits_left = 0;
-    if (!cordon_mode) has_freed_named_block = false;
-    level = may_calm ? ALERT : FIXED;
+    if (freed_origin && !is_held_long(freed_origin)) freed_origin = 0;
+    cordon_level = may_calm ? CORDON_LEVEL_ALERT : CORDON_LEVEL_FIXED;
 }
 
 static __attribute__((noinline)) void with_lock(void change(void)) {
@@ -66,24 +44,10 @@ static __attribute__((noinline)) void with_lock(void change(void)) {
     errno = saved_errno;
 }
 
-/* Other threads trust their gates once the flag is clear, so it is cleared last. */
-static void plan(void) {
-    if (!has_new_names) return;
-    if (cordon_gates_cover_names()) {
-        cordon_find_near();
-        cordon_search_blocks_again(true);
-    } else {
-        set_gates(0, CORDON_GATE_ALERT);
-        level = FIXED;
-    }
-    has_new_names = false;
-}
-
 static void rise(void) {
-    if (level != QUIET) return;
-    set_alert(true);
-    cordon_undo_arming(true);
-    level = ALERT;
+    if (cordon_level != CORDON_LEVEL_QUIET) return;
+    cordon_set_gates(CORDON_GATE_NAMED, CORDON_GATE_ALERT);
+    cordon_level = CORDON_LEVEL_ALERT;
 }
 
 static __attribute__((noinline)) COLD_ENTRY void come_near(void) {
@@ -91,31 +55,22 @@ static __attribute__((noinline)) COLD_ENTRY void come_near(void) {
     is_near = true;
     near_threads++;
     has_neared = true;
-    waits_left = WAITS_AFTER_NEARING;
-    if (level >= CALMING) with_lock(rise);
+    waits_left = WAITS_BEFORE_CALMING;
+    if (cordon_level >= CORDON_LEVEL_CALMING) with_lock(rise);
 }
 
-static __attribute__((noinline)) COLD_ENTRY void plan_now(void) { with_lock(plan); }
-
-/* Checked code calls this if its function's gate has CORDON_GATE_NEAR. */
-COLD_ENTRY void cordon_check_near(const volatile uint8_t *gate) {
-    if (UNLIKELY(has_new_names)) plan_now();
-    if (UNLIKELY(!is_near) && *gate & CORDON_GATE_NEAR) come_near();
+void cordon_levels_rise(void) {
+    if (UNLIKELY(!is_near) && !(cordon_mode & WATCHES_EVERYTHING)) come_near();
 }
 
-/* The same for CORDON_GATE_CHECKED. The allocation that follows can then take a checkpoint. */
-COLD_ENTRY void cordon_check_origin(const volatile uint8_t *gate) {
-    (void)gate;
-    if (UNLIKELY(*origin_roles(cordon_origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED)) && !is_near) come_near();
+void cordon_levels_rise_and_search(void) {
+    cordon_levels_rise();
+    needs_whole_search = true;
 }
 
-/* Compiled code calls this before a hook whose work will call `callee`. pass/copies.cpp writes these bytes. */
-void cordon_check_work(const uint8_t *callee) {
-    if (level == FIXED || is_near || !cordon_is_compiled((const char *)callee)) return;
-    if (!memcmp(callee, "\xf3\x0f\x1e\xfa", 4)) callee += 4;
-    int32_t distance;
-    memcpy(&distance, callee + 2, sizeof distance);
-    if (callee[0] == 0x80 && callee[1] == 0x3d && callee[7 + distance] & (CORDON_GATE_NEAR | CORDON_GATE_CHECKED)) come_near();
+void cordon_levels_note_freed(uint32_t origin) {
+    if (!freed_origin) freed_origin = origin;
+    cordon_levels_rise();
 }
 
 void cordon_levels_leave(void) {
@@ -125,46 +80,40 @@ void cordon_levels_leave(void) {
 
 void cordon_levels_forked(void) { near_threads = is_near; }
 
-void cordon_levels_note(enum cordon_level_event event) {
-    if (!cordon_gates) return;
-    *(event == CORDON_FAULT_STOPPED ? &has_stopped : event == CORDON_BLOCK_RENAMED ? &has_renamed_block : &has_freed_named_block) = true;
-    if (!is_near) come_near();
+static void plan(void) {
+    if (!atomic_exchange(&has_new_names, false)) return;
+    if (cordon_find_lasting_key()) return (void)(cordon_level = CORDON_LEVEL_FIXED);
+    cordon_name_gates();
+    cordon_search_blocks_again(true);
 }
 
-static time_t seconds_now(void) {
-    struct timespec now = {0};
-    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-    return now.tv_sec;
-}
-
-static bool may_be_quiet(void) {
-    const bool was_stopped = atomic_exchange(&has_stopped, false);
-    if (was_stopped) alert_until = seconds_now() + SECONDS_AFTER_STOP;
-    /* A rewind can bring a freed block back. */
-    if (was_stopped | atomic_exchange(&has_renamed_block, false)) cordon_search_blocks_again(true);
+static bool has_no_named_object(void) {
     if (atomic_exchange(&has_neared, false)) cordon_search_blocks_again(false);
-    if (alert_until && seconds_now() >= alert_until) alert_until = 0;
-    const bool must_stay = alert_until || is_marking() || cordon_has_named_variable();
-    const enum block_search found = must_stay ? NAMED_BLOCK_FOUND : cordon_search_blocks();
-    if (found == NAMED_BLOCK_FOUND) waits_left = WAITS_AFTER_REFUSAL;
+    /* A thread that is still near may make its object behind the search. */
+    if (near_threads) return has_neared = true, false;
+    if (atomic_exchange(&needs_whole_search, false)) cordon_search_blocks_again(true);
+    const enum block_search found = is_marking() || cordon_has_named_variable() ? NAMED_BLOCK_FOUND : cordon_search_blocks();
+    if (found == NAMED_BLOCK_FOUND) waits_left = WAITS_BEFORE_CALMING;
     return found == NO_NAMED_BLOCK;
 }
 
 static void calm(void) {
-    if (level != ALERT || has_new_names || near_threads || !may_be_quiet()) return;
+    if (cordon_level != CORDON_LEVEL_ALERT || has_new_names || !has_no_named_object()) return;
     /* Either this sees a thread that has come near, or that thread sees this level and waits for the lock. */
-    level = CALMING;
-    if (near_threads || has_neared || has_freed_named_block) return (void)(level = ALERT);
-    cordon_undo_arming(false);
-    set_alert(false);
-    level = QUIET;
+    cordon_level = CORDON_LEVEL_CALMING;
+    atomic_thread_fence(memory_order_seq_cst);
+    if (near_threads || has_neared || freed_origin) return (void)(cordon_level = CORDON_LEVEL_ALERT);
+    cordon_set_gates(CORDON_GATE_NAMED, 0);
+    cordon_level = CORDON_LEVEL_QUIET;
 }
 
 void cordon_levels_wait(void) {
+    /* A rewind could bring a freed block back. */
+    if (LIKELY(cordon_level == CORDON_LEVEL_QUIET) || cordon_undo_open()) return;
     cordon_levels_leave();
-    if (LIKELY(level != ALERT)) return;
+    if (cordon_level != CORDON_LEVEL_ALERT) return;
     const unsigned left = waits_left;
     if (has_new_names) with_lock(plan);
     else if (left) waits_left = left - 1;
-    else if (!near_threads && !has_freed_named_block) with_lock(calm);
+    else if (!near_threads && !freed_origin) with_lock(calm);
 }

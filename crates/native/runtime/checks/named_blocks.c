@@ -1,4 +1,4 @@
-/* Searches the heap for a live block whose origin a signature names. Any code may be given such a block, so a server stays
+/* Searches the heap for a live block whose origin an overrun names. Any code may be given such a block, so a process stays
  * alert while it has one. The search goes a slice at a time, and rests at a block that it has found. */
 #include "checks.h"
 
@@ -13,7 +13,7 @@ void cordon_search_blocks_again(bool is_whole) {
 
 static bool is_named(struct slot slot) {
     if (!is_live(slot_state(slot))) return false;
-    return is_annex(slot) ? cordon_annex_has_named(slot) : *origin_roles(slot_origin(slot)) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+    return is_annex(slot) ? cordon_annex_has_named(slot) : *origin_roles(slot_origin(slot)) & NAMED_FOR_BOUNDS;
 }
 
 enum block_search cordon_search_blocks(void) {

@@ -33,6 +33,13 @@ static void add_roles(uint64_t key, unsigned roles) {
     entry->next_roles |= roles;
 }
 
+/* Whether a quiet process finds every fault that the name covers. For most of these kinds, the site's own function must be all
+ * that it takes. */
+static bool allows_quiet(const struct cordon_fault *name) {
+    if (name->kind == CORDON_BOUNDS || name->kind == CORDON_FREED) return true;
+    return !name->object && (name->kind == CORDON_WILD || name->kind == CORDON_DIVISION);
+}
+
 void cordon_names_replace(const struct cordon_fault *names, size_t count) {
     make_room(key_count ? 0 : 3 * count);
     for (const struct cordon_fault *name = names; name < names + count; name++) {
@@ -45,6 +52,7 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count) {
         if (name->kind == CORDON_STALE) add_roles(name->site, SITE_OF_STALE);
         if (name->kind == CORDON_BOUNDS && name->object) add_roles(pair_key(name->site, name->object), NAMED_TOGETHER);
         add_roles(name->object, NAMED_OBJECT | roles | (name->kind == CORDON_STALE ? NAMED_FOR_STALE : 0));
+        if (!allows_quiet(name)) add_roles(name->site, NEEDS_ALERT), add_roles(name->object, NEEDS_ALERT);
     }
     for (size_t at = 0; at <= cordon_names->mask; at++) {
         struct name_entry *entry = &cordon_names->entries[at];

@@ -41,10 +41,16 @@ static __attribute__((noinline)) COLD_ENTRY void mark_watched(const struct varia
     }
 }
 
+static bool has_named_variable(const struct cordon_variable *layout) {
+    while (layout->key && !(roles_of(layout->key) & NAMED_OBJECT)) layout++;
+    return layout->key;
+}
+
 /* Finished calls may have left their marks here. */
 static __attribute__((noinline)) COLD_ENTRY void mark_afresh(const struct variable_frame *record) {
     const struct cordon_variable *last = record->layout;
     while (last[1].key) last++;
+    if (!(cordon_mode & WATCHES_EVERYTHING) && has_named_variable(record->layout)) cordon_levels_rise();
     cordon_shadow_clear(record->storage, last->offset + object_of(record, last).bytes);
     mark_watched(record);
 }
@@ -314,9 +320,7 @@ static bool has_named(struct variables *variables, void *unused) {
     (void)unused;
     struct variable_frame record;
     for (uint32_t at = 0; at < __atomic_load_n(&variables->count, __ATOMIC_ACQUIRE); at++) {
-        if (!read_record(&variables->list[at], &record)) continue;
-        for (const struct cordon_variable *variable = record.layout; variable->key; variable++)
-            if (roles_of(variable->key) & NAMED_OBJECT) return true;
+        if (read_record(&variables->list[at], &record) && has_named_variable(record.layout)) return true;
     }
     return false;
 }

@@ -125,6 +125,7 @@ static inline void *take_cached_watched(size_t bytes, uint32_t origin) {
 
 FLAT void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool armed = cordon_mode, watched = armed && is_watched(origin);
+    if (watched && *origin_roles(origin) & NAMED_FOR_BOUNDS) cordon_levels_rise();
     size_t added = armed && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
     void *block = added || alignment > 16  ? NULL
                   : watched                ? take_cached_watched(bytes, origin)
@@ -180,11 +181,12 @@ static bool shrink_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (had_marks && !needs_marks) cordon_clear_marks(slot, usable_bytes(slot));
     set_tag(slot, bytes, origin, needs_marks ? BLOCK_MARKED : slot_state(slot));
     if (needs_marks) cordon_mark_surroundings(slot);
-    if (needs_marks && !in_watched_region(slot)) cordon_levels_note(CORDON_BLOCK_RENAMED);
     return true;
 }
 
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
+    if (cordon_mode && *origin_roles(origin) & NAMED_FOR_BOUNDS)
+        in_watched_region(slot) ? cordon_levels_rise() : cordon_levels_rise_and_search();
     if (shrink_in_place(slot, bytes, origin)) return true;
     if (!cordon_mode) return false;
     /* A small block moves if anyone could be watching for a pointer to its old place. A large one stays, or else
@@ -226,7 +228,7 @@ static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
         cordon_annex_release(slot);
         cordon_pools_release(start, block_bytes(slot));
     }
-    if (cordon_mode && *origin_roles(slot_origin(slot)) & NAMED_FOR_FREED) cordon_levels_note(CORDON_NAMED_BLOCK_FREED);
+    if (is_held_long(slot_origin(slot)) && !is_annex(slot)) cordon_levels_note_freed(slot_origin(slot));
     if (is_held_long(slot_origin(slot)) && cordon_contain_enabled) cordon_note_dangling(slot);
     size_t end = usable_bytes(slot);
     if (!in_watched_region(slot) && *shadow_of(start + end)) cordon_clear_marks(slot, end);

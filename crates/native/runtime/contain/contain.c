@@ -259,7 +259,7 @@ bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
     const enum cordon_decision decision = cordon_judge(fault);
     cordon_may_recover = false;
     if (decision == CORDON_PROCEED) return false;
-    cordon_levels_note(CORDON_FAULT_STOPPED);
+    cordon_levels_rise_and_search();
     cordon_note_stop(fault, decision);
     fault->kind == CORDON_ABORT ? contain_abort(fault) : contain(fault, intact);
     return true;

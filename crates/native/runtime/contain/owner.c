@@ -117,6 +117,15 @@ void cordon_undo_waiting(struct frame *frame) {
     }
 }
 
+/* A resumed copy calls this first. If a loop's quiet copy has called it, it carries on as that loop. */
+__attribute__((preserve_most)) void cordon_undo_resumed(void) {
+    struct frame *frame = THIS_FRAME->caller;
+    if (!cordon_is_clone(frame->return_address) || !is_loop(frame->caller)) return;
+    const unsigned index = cordon_owner.loop_frame_count < LOOP_FRAMES_MAX ? cordon_owner.loop_frame_count++ : LOOP_FRAMES_MAX - 1;
+    cordon_owner.loop_frames[index] = frame;
+    cordon_owner.loop_returns[index] = frame->return_address;
+}
+
 /* A thread that still had work for an answered client would not sleep. But a request may end with a silence, and a
  * handler may glance at its connection. */
 void cordon_note_awaited(bool has_idled) {
@@ -193,6 +202,7 @@ static bool answers_for_owner(const struct descriptor *source) {
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
     cordon_poll();
     cordon_check_new_work(received);
+    if (received) cordon_levels_wait();
     struct descriptor *source = cordon_descriptor(descriptor);
     if (!source) return false;
     if (received) cordon_note_request(descriptor), source->owes_answer = false;

@@ -306,22 +306,22 @@ bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
     return true;
 }
 
-/* The pass calls this after a clock or a generator, whose `result` it replaces. The call has also filled `filled`. */
-uint64_t cordon_undo_reading(uint64_t result, void *filled, size_t bytes) {
+/* The pass calls this after a clock or a generator, whose `result` it replaces. The call has also filled `filled`.
+ * `place` is the same in each copy of its function, since a repeated run may be in another. */
+uint64_t cordon_undo_reading(uint64_t result, void *filled, size_t bytes, uint64_t place) {
     struct redo *redo = &cordon_redo;
     if (!cordon_undo_open() || !is_at_client()) return result;
     struct reading {
-        const void *caller;
-        uint64_t result;
+        uint64_t place, result;
     } *reading = (struct reading *)(cordon_log.memory + READINGS_OFFSET + redo->readings_used);
     if (!filled) bytes = 0;
     size_t end = redo->readings_used + sizeof *reading + bytes;
     if (redo->stage == REDO_RUNNING) {
-        if (end > redo->readings_known || reading->caller != __builtin_return_address(0)) return result;
+        if (end > redo->readings_known || reading->place != place) return result;
         if (bytes) memcpy(filled, reading + 1, bytes);
     } else {
         if (end > READINGS_BYTES_MAX) return cordon_undo.has_looked_outside = true, result;
-        *reading = (struct reading){__builtin_return_address(0), result};
+        *reading = (struct reading){place, result};
         if (bytes) memcpy(reading + 1, filled, bytes);
     }
     redo->readings_used = end;

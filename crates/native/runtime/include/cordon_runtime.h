@@ -31,13 +31,14 @@
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything);
 bool cordon_is_armed(void);
 
-/* Comes before each wait for events. A server that was compiled with `-fcordon-quiet` may then stop checking and logging. */
+/* A process that is dormant, or can never be quiet under its signatures, is FIXED. Only tests and trials read this elsewhere. */
+extern volatile enum cordon_level { CORDON_LEVEL_FIXED, CORDON_LEVEL_ALERT, CORDON_LEVEL_CALMING, CORDON_LEVEL_QUIET } cordon_level;
+/* Comes with each wait for events and each input. An armed process may then become quiet, as checks/levels.c says. */
 void cordon_levels_wait(void);
-/* The thread is about to wait for its next job, or to end, and so no longer keeps such a server alert. */
+/* The thread is about to wait for its next job, or to end, and so no longer keeps the process alert. */
 void cordon_levels_leave(void);
-/* Each of these makes such a server alert. A block is renamed if it takes a named origin where it lies. */
-enum cordon_level_event { CORDON_FAULT_STOPPED, CORDON_BLOCK_RENAMED, CORDON_NAMED_BLOCK_FREED };
-void cordon_levels_note(enum cordon_level_event event);
+/* Makes the process alert, because a named block may appear anywhere in the heap. A rewind can bring one back. */
+void cordon_levels_rise_and_search(void);
 
 /* Drops this thread's records of stack variables. Call it before any jump that abandons frames by other means
  * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */

@@ -1,4 +1,4 @@
-//! Runs a corpus of correct programs as plain builds, dormant, as detectors, and armed at some point while they run.
+//! Runs a corpus of correct programs as plain builds, dormant, as detectors, and armed or made alert at some point while they run.
 
 use std::process::Command;
 
@@ -35,12 +35,15 @@ const LEFT_OUT: [&str; 6] = [
 ];
 const MOMENTS: [u32; 6] = [0, 1, 2, 3, 7, 40];
 
+fn record_of(name: BugName) -> Vec<u8> {
+    Fault { name, write: false, extent: 0, far: false, sides: Sides::Unknown }.encode().into()
+}
+
 /// Names every object in the program. A site is not named for overruns, since a correct jump is then blocked (checks-21).
 fn signatures(program: &Program, class: Class) -> Vec<u8> {
     let record = |(object, _)| {
         let site = if class == Class::Bounds { absent_key() } else { object };
-        let name = BugName { class, site, object };
-        Fault { name, write: false, extent: 0, far: false, sides: Sides::Unknown }.encode()
+        record_of(BugName { class, site, object })
     };
     program.sites().iter().flat_map(record).collect()
 }
@@ -54,28 +57,36 @@ fn differences(files: &str, flags: &str) -> String {
     for class in [Class::Bounds, Class::Freed, Class::Stale] {
         std::fs::write(program.0.path(&format!("{class:?}")), signatures(&program, class)).unwrap();
     }
+    // This name arms the program, and leaves nearly all of it quiet.
+    let (site, object) = (program.sites().iter().next().unwrap().0, absent_key());
+    let name = BugName { class: Class::Bounds, site, object };
+    std::fs::write(program.0.path("One"), record_of(name)).unwrap();
     let mut found = String::new();
     for case in program.cases().into_iter().filter(|it| !LEFT_OUT.contains(&&**it)) {
-        let run = |name, after: Option<u32>, arming: Option<&str>| {
+        let run = |name, moments: &[(&str, u32)], arming: Option<&str>| {
             let mut command = Command::new(program.0.path(name));
             // The environment takes stack, and `deep_recursion` has little to spare.
-            command.env_clear().envs(after.map(|it| ("PROBE_AFTER", it.to_string())));
+            command.env_clear().envs(moments.iter().map(|(name, at)| (name, at.to_string())));
             command.current_dir(program.0.path("")).arg(&case).args(arming).output().unwrap()
         };
-        let plain = run("plain", None, None);
+        let plain = run("plain", &[], None);
         let mut compare = |mode: String, output: std::process::Output| {
             if output != plain || !output.status.success() {
                 found += &format!("{files} {flags}: {case}, {mode}: {output:?} for {plain:?}\n");
             }
         };
-        compare("dormant".into(), run("program", None, None));
+        compare("dormant".into(), run("program", &[], None));
         for arming in ["everything", "@Bounds", "@Freed", "@Stale"] {
             for after in MOMENTS {
                 compare(
                     format!("{arming} after {after}"),
-                    run("program", Some(after), Some(arming)),
+                    run("program", &[("PROBE_AFTER", after)], Some(arming)),
                 );
             }
+        }
+        for calls in MOMENTS {
+            let moments = [("PROBE_AFTER", 0), ("PROBE_QUIET", calls)];
+            compare(format!("quiet for {calls}"), run("program", &moments, Some("@One")));
         }
     }
     found

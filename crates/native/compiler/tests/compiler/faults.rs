@@ -311,11 +311,6 @@ fn containment_that_rests_starts_again_when_a_library_with_a_named_site_is_loade
 }
 
 #[test]
-fn finds_bugs_in_c_that_has_gates() {
-    finds_every_bug("bugs.c", "-O2 -fcordon-quiet bugs.c allocators.c");
-}
-
-#[test]
 fn the_options_for_dormant_speed_miss_no_bug_in_a_program_that_starts_armed() {
     let program =
         Program::build("-O2 -fcordon-bare-pools -fcordon-few-resumes bugs.c allocators.c");

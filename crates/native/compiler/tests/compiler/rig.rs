@@ -102,6 +102,8 @@ impl Program {
         cases
     }
 
+    /// Under a signature, the case must end the same way whether it starts alert or quiet.
+    #[track_caller]
     fn output(&self, case: &str, armed: Armed) -> Output {
         let mut command = Command::new(self.0.path("program"));
         command.arg(case).current_dir(self.0.path(""));
@@ -113,7 +115,19 @@ impl Program {
                     .map(|word| word.to_string()),
             ),
         };
-        command.output().unwrap()
+        let alert = command.output().unwrap();
+        if let Armed::For(name) = armed {
+            let quiet = command.env("PROBE_QUIET", "0").output().unwrap();
+            let ending = |output: &Output| {
+                let fault = output.stdout[..].try_into().ok().and_then(Fault::decode);
+                (output.status, fault.map(|it| it.name))
+            };
+            let (alert, quiet) = (ending(&alert), ending(&quiet));
+            // A quiet process need not notice a fault that its signature does not cover.
+            let is_other = |it: BugName| it.site != name.site && it.object != name.object;
+            assert!(alert == quiet || alert.1.is_some_and(is_other), "{case}: {alert:?}, {quiet:?}");
+        }
+        alert
     }
 
     /// Whether the case ends well, with no fault.

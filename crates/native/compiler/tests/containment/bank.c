@@ -16,7 +16,7 @@
 
 #ifdef PLAIN
 void cordon_contain_enable(bool enabled) {}
-void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {}
+void rig_arm(void) {}
 #endif
 
 enum { ACCOUNTS = 2, CLIENTS = 4, LONG_REPLY_BYTES = 5000 };

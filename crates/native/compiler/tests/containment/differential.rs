@@ -1,7 +1,8 @@
 //! Compares an attacked bank with a plain build of it, which got only the acknowledged requests.
 //!
 //! Each shape of server gets a fault at each point of a request in turn, behind seeded requests in the same packet.
-//! Where it can, another client works while the attack is just about to fault.
+//! Where it can, another client works while the attack is just about to fault. Each attack then meets a quiet
+//! server that has its signature, and must end the same way.
 
 use std::net::Shutdown;
 use std::path::Path;
@@ -70,8 +71,10 @@ fn cases() -> Vec<Case> {
     servers.into_iter().flatten().flatten().flat_map(faults).map(case).collect()
 }
 
-fn start(program: &Path, case: &Case, folder: &Path) -> Server {
-    Server::start(program, &[&case.server[..], &[folder.to_str().unwrap()]].concat())
+/// `variables` are for `rig_arm`.
+fn start(program: &Path, variables: &[&str], case: &Case, folder: &Path) -> Server {
+    let [program, folder] = [program, folder].map(|it| it.to_str().unwrap());
+    Server::start(Path::new("env"), &[variables, &[program], &case.server, &[folder]].concat())
 }
 
 fn files(folder: &Path) -> [Vec<u8>; 2] {
@@ -80,9 +83,9 @@ fn files(folder: &Path) -> [Vec<u8>; 2] {
 }
 
 /// Also returns whether the worker was ended.
-fn attacked(program: &Path, case: &Case) -> (Outcome, bool) {
+fn attacked(program: &Path, variables: &[&str], case: &Case) -> (Outcome, bool) {
     let folder = tempfile::tempdir().unwrap();
-    let mut server = start(program, case, folder.path());
+    let mut server = start(program, variables, case, folder.path());
     let (mut attacker, mut other) = (server.connect(), server.connect());
     let answered = case.answered.iter().map(|it| format!("{it} - 0\n")).collect::<String>();
     attacker.send(&format!("{answered}{} {} {}", case.attack, case.fault, case.point));
@@ -108,7 +111,7 @@ fn attacked(program: &Path, case: &Case) -> (Outcome, bool) {
 /// The attack runs up to `point`, either before the other client's requests or after them.
 fn expected(program: &Path, case: &Case, point: usize, is_late: bool, has_ended: bool) -> Outcome {
     let folder = tempfile::tempdir().unwrap();
-    let server = start(program, case, folder.path());
+    let server = start(program, &[], case, folder.path());
     let mut lines = case
         .answered
         .iter()
@@ -127,7 +130,12 @@ fn expected(program: &Path, case: &Case, point: usize, is_late: bool, has_ended:
 
 /// Returns whether the worker was ended.
 fn compare(checked: &Path, plain: &Path, case: &Case) -> bool {
-    let (outcome, has_ended) = attacked(checked, case);
+    let faults = tempfile::NamedTempFile::new().unwrap();
+    let faults = format!("RIG_FAULTS={}", faults.path().display());
+    let (outcome, has_ended) = attacked(checked, &[&faults], case);
+    let signed = |level| attacked(checked, &[&faults, &format!("RIG_LEVEL={level}")], case);
+    let quiet = signed("quiet");
+    assert!((&quiet.0, quiet.1) == (&outcome, has_ended) || quiet == signed("alert"), "quiet: {quiet:?}");
     // An attack that was not answered happens wholly or not at all, unless the worker ends as a crash would end it.
     let points = match (has_ended, case.point) {
         (true, point) | (false, point @ AFTER_REPLY) => vec![point.min(3)],

@@ -21,7 +21,7 @@
 
 #ifdef PLAIN
 void cordon_contain_enable(bool enabled) {}
-void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {}
+void rig_arm(void) {}
 void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool), void *argument) {}
 #endif
 

@@ -1,13 +1,15 @@
 /* quiet [KIND SITE OBJECT]
  *
- * An event loop whose commands are called through a table, for the tests of `-fcordon-quiet`. It is armed for one name, or with
+ * An event loop whose commands are called through a table, for the tests of the two levels. It is armed for one name, or with
  * none for everything. A request is a letter and an index, and an index of 24 trips a planted bug. Each reply says which level
  * the server had when the request came, and how many commands have been counted. */
 #include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 
 #include "cordon_runtime.h"
 
@@ -15,12 +17,6 @@
 enum { BYTES = 24, CLIENTS_MAX = 16 };
 
 extern struct cordon_fault rig_first_fault;
-
-static bool is_alert(void) {
-    bool flag;
-    __asm__ volatile("movb cordon_armed(%%rip), %0" : "=r"(flag));
-    return flag;
-}
 
 static volatile char *volatile kept, *volatile lent, table[BYTES];
 static int *volatile nowhere, counted, to_thread[2], from_thread[2];
@@ -54,6 +50,22 @@ static void discard(unsigned index) { (void)index, free((void *)kept); }
 static void count(unsigned index) {
     *(volatile int *)&counted += 1;
     if (index == BYTES) *nowhere = 1;
+}
+
+/* Each of these comes by a named block in the middle of its work, and overruns it at a site of its own. */
+static void after_call(unsigned index) { counted++, new_block()[index] = 4; }
+static void far_after_call(unsigned index) { counted++, memset((void *)new_block(), 5, -(size_t)index); }
+static void *hand_over(void *unused) { return lent = new_block(), unused; }
+static void from_other_thread(unsigned index) {
+    if (lent = NULL, pthread_create(&thread, NULL, hand_over, NULL)) return;
+    while (!lent) {}
+    lent[index] = 6;
+}
+static jmp_buf landing;
+APART static void keep_and_jump(void) { kept = new_block(), longjmp(landing, 1); }
+static void after_jump(unsigned index) {
+    if (!setjmp(landing)) keep_and_jump();
+    kept[index] = 7;
 }
 
 /* The checks let this function read a freed block, since it does nothing but free that. */
@@ -115,7 +127,8 @@ static void (*const commands[128])(unsigned) = {
     ['p'] = nothing,      ['s'] = on_stack,      ['g'] = in_global,       ['h'] = in_new_block, ['o'] = in_other_block,
     ['k'] = keep,         ['w'] = in_kept_block, ['r'] = from_kept_block, ['d'] = discard,      ['c'] = count,
     ['t'] = start_lender, ['l'] = in_lent_array, ['e'] = end_lender,      ['a'] = arm,          ['z'] = disarm,
-    ['x'] = release_twice, ['i'] = arm_and_start_workers};
+    ['x'] = release_twice, ['i'] = arm_and_start_workers, ['n'] = after_call, ['f'] = far_after_call, ['b'] = from_other_thread,
+    ['j'] = after_jump,    ['u'] = count};
 
 struct request {
     void (*command)(unsigned);
@@ -127,7 +140,7 @@ static bool recover(void *request, bool is_undone) { return (void)request, is_un
 static bool serve(int client) {
     char line[100] = "";
     if (read(client, line, sizeof line - 1) <= 0) return false;
-    const char *level = is_alert() ? "alert" : "quiet";
+    const char *level = cordon_level == CORDON_LEVEL_QUIET ? "quiet" : "alert";
     struct request request = {commands[*line & 127], strtoul(line + 1, NULL, 10)};
     if (*line == 'c') cordon_attempt(work, recover, &request);
     else if (request.command) request.command(request.index);

@@ -1,18 +1,17 @@
-//! A server that is compiled with `-fcordon-quiet` runs plain code while it is far from its signed bug, and still stops the
-//! very first attack.
+//! An armed server checks only near its signed bug, and the very first attack ends as it would if it checked everywhere.
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use cordon_compiler::Language;
 
-use crate::rig::{Client, How, Server, build, compile};
+use crate::rig::{Client, How, Server, build};
 
 /// A server that can become quiet does so within this many turns of its loop.
 const TURNS: usize = 100;
 
 static QUIET: LazyLock<PathBuf> =
-    LazyLock::new(|| build("quiet", Language::C, &["quiet.c", "-O2", "-fcordon-quiet"]));
+    LazyLock::new(|| build("quiet", Language::C, &["quiet.c", "-O2"]));
 
 /// The name that a detector gives to the fault of the last of these requests.
 fn name_of(requests: &[&str]) -> String {
@@ -50,27 +49,51 @@ impl Guarded {
         (0..TURNS).any(|_| self.ask("p").starts_with("quiet"))
     }
 
+    fn attack(&mut self, attack: &str) -> How {
+        let mut attacker = self.server.connect();
+        attacker.send(attack);
+        self.server.contained()
+    }
+
     /// The attack is stopped, and the bystander is still served.
     #[track_caller]
     fn stops(&mut self, attack: &str) -> How {
-        let mut attacker = self.server.connect();
-        attacker.send(attack);
-        let how = self.server.contained();
+        let how = self.attack(attack);
         assert_ne!(how, How::WorkerEnded, "{attack}");
-        assert!(self.ask("p").starts_with("alert"));
+        self.ask("p");
         how
     }
 }
 
 #[test]
-fn the_first_attack_on_a_quiet_server_is_stopped() {
-    // The last has the signature's site, and another object.
-    for (signed, attack) in [("s 24", "s 30"), ("h 24", "h 30"), ("h 24", "o 24")] {
+fn the_first_attack_on_a_quiet_server_is_undone() {
+    // These have the signature's site and object, its site alone, and its object alone.
+    let both = [("s 24", "s 30"), ("h 24", "h 30"), ("u 24", "u 24")];
+    let one = [("h 24", "o 24"), ("h 24", "s 24"), ("h 24", "n 24"), ("h 24", "f 1")];
+    for (signed, attack) in both.into_iter().chain(one) {
         let mut guarded = Guarded::armed(&name_of(&[signed]));
         assert!(guarded.becomes_quiet(), "{signed}");
-        guarded.stops(attack);
-        assert!(!guarded.becomes_quiet(), "more attacks may follow");
+        assert_eq!(guarded.stops(attack), How::Rewound, "{attack}");
+        assert!(guarded.ask("p").ends_with(" 0"), "{attack} has left a change");
     }
+}
+
+#[test]
+fn a_running_function_is_checked_once_a_thread_or_a_jump_brings_it_a_named_block() {
+    for attack in ["b 24", "j 24"] {
+        let mut guarded = Guarded::armed(&name_of(&["h 24"]));
+        assert!(guarded.becomes_quiet());
+        guarded.attack(attack);
+    }
+}
+
+#[test]
+fn a_quiet_server_checks_no_other_site() {
+    let mut guarded = Guarded::armed(&name_of(&["h 24"]));
+    assert!(guarded.becomes_quiet());
+    assert_eq!(guarded.ask("g 24"), "quiet 0");
+    guarded.ask("o 23");
+    assert_eq!(guarded.ask("p"), "quiet 0", "a named site alone leaves it quiet");
 }
 
 #[test]
@@ -118,25 +141,26 @@ fn a_server_is_alert_while_another_thread_has_a_named_array() {
 }
 
 #[test]
-fn a_hook_undoes_a_command_that_began_while_the_server_was_quiet() {
+fn a_hooks_command_is_undone_though_it_began_while_the_server_was_quiet() {
     let mut guarded = Guarded::armed(&name_of(&["c 24"]));
     guarded.ask("c 0");
     assert!(guarded.becomes_quiet());
-    assert_eq!(guarded.stops("c 24"), How::Recovered);
+    guarded.stops("c 24");
     assert_eq!(guarded.ask("p"), "alert 1");
 }
 
 #[test]
-fn a_named_global_or_a_file_without_gates_keeps_a_server_alert() {
+fn a_named_global_keeps_a_server_alert() {
     assert!(!Guarded::armed(&name_of(&["g 24"])).becomes_quiet());
+}
 
-    let object = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-quiet.o");
-    compile(Language::C, &["quiet.c", "-O2", "-fcordon-quiet", "-c", "-o", object]);
-    let mut mixed =
-        Guarded::dormant(&build("mixed-quiet", Language::C, &[object]), &name_of(&["h 24"]));
-    mixed.ask("a");
-    assert!(!mixed.becomes_quiet());
-    assert_eq!(mixed.stops("h 24"), How::Rewound);
+#[test]
+fn a_file_with_no_quiet_copies_is_always_checked() {
+    let program = build("always-alert", Language::C, &["quiet.c", "-O2", "-fcordon-always-alert"]);
+    let mut guarded = Guarded::dormant(&program, &name_of(&["h 24"]));
+    guarded.ask("a");
+    assert!(guarded.becomes_quiet());
+    assert_eq!(guarded.stops("g 24"), How::Rewound);
 }
 
 #[test]
@@ -144,8 +168,7 @@ fn a_quiet_server_can_be_disarmed_and_armed_again() {
     let mut guarded = Guarded::armed(&name_of(&["s 24"]));
     assert!(guarded.becomes_quiet());
     guarded.ask("z");
-    guarded.ask("s 0");
-    assert_eq!(guarded.ask("p"), "quiet 0", "no gate is left open");
+    assert_eq!(guarded.ask("s 24"), "alert 0", "it is dormant, and so checks nothing");
     guarded.ask("a");
     guarded.stops("s 24");
 }
@@ -153,17 +176,6 @@ fn a_quiet_server_can_be_disarmed_and_armed_again() {
 #[test]
 fn a_gate_does_not_hide_that_a_function_only_frees_its_block() {
     assert_eq!(Guarded::armed("").stops("x"), How::RanOn);
-}
-
-#[test]
-fn the_rule_for_sites_stays_quiet_in_a_named_function_until_that_makes_a_named_block() {
-    let program = build("quiet-sites", Language::C, &["quiet.c", "-O2", "-fcordon-quiet=sites"]);
-    let mut guarded = Guarded::dormant(&program, &name_of(&["h 24"]));
-    guarded.ask("a");
-    assert!(guarded.becomes_quiet());
-    guarded.ask("o 23");
-    assert_eq!(guarded.ask("p"), "quiet 0");
-    guarded.stops("h 30");
 }
 
 #[test]

@@ -7,6 +7,8 @@
 
 #include "cordon_runtime.h"
 
+void rig_arm(void);
+
 static int sink;
 
 __attribute__((unused)) static void save(void) {
@@ -22,7 +24,7 @@ __attribute__((unused)) static int start(void) {
     dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
     sink = open("/dev/null", O_WRONLY);
     cordon_contain_enable(true);
-    cordon_arm(NULL, 0, true);
+    rig_arm();
     return listener;
 }
 

@@ -21,6 +21,7 @@ extern struct cordon_fault rig_first_fault;
 extern struct sockaddr_storage rig_named;
 extern uint64_t rig_latest_site;
 extern void (*rig_at_end)(void);
+void rig_arm(void);
 #ifdef __cplusplus
 }
 #endif
@@ -137,7 +138,7 @@ APART void churn(void) {
 int main(void) {
     report = dup(STDERR_FILENO);
     cordon_contain_enable(true);
-    cordon_arm(NULL, 0, true);
+    rig_arm();
     if (scene) scene();
 }
 // NOLINTEND

@@ -12,13 +12,19 @@ fn play_all(language: Language, source: &str) {
     let program = build(source, language, &[source, "-O1", "-w", "-x", "c", "namesake.c"]);
     let scenes = String::from_utf8(Command::new(&program).output().unwrap().stdout).unwrap();
     let failure = |scene| {
-        let folder = tempfile::tempdir().unwrap();
-        let mut command = Command::new(&program);
-        let played =
-            command.arg(scene).env("MODULE", MODULE).current_dir(&folder).output().unwrap();
-        let complaint = String::from_utf8_lossy(&played.stderr);
-        (!played.status.success())
-            .then(|| format!("\n{scene}: {}: {}", played.status, complaint.trim()))
+        let faults = tempfile::NamedTempFile::new().unwrap();
+        let play = |level: Option<&str>| {
+            let folder = tempfile::tempdir().unwrap();
+            let mut command = Command::new(&program);
+            command.arg(scene).env("MODULE", MODULE).env("RIG_FAULTS", faults.path());
+            command.envs(level.map(|it| ("RIG_LEVEL", it)));
+            let played = command.current_dir(&folder).output().unwrap();
+            let complaint = String::from_utf8_lossy(&played.stderr);
+            (!played.status.success())
+                .then(|| format!("\n{scene}, {level:?}: {}: {}", played.status, complaint.trim()))
+        };
+        // Some scenes need a detector. The others must pass under their faults' signatures at either level.
+        play(None).or_else(|| play(Some("quiet")).filter(|_| play(Some("alert")).is_none()))
     };
     let failures = String::from_iter(scenes.lines().filter_map(failure));
     assert!(!scenes.is_empty() && failures.is_empty(), "{failures}");

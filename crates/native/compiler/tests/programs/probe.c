@@ -4,6 +4,8 @@
  * With PROBE_AFTER=N, it also keeps the undo log as a server does, and is armed only in the Nth call of `opaque` or
  * `number`. The names may be in a file instead, given as @FILE. With -DUNPROTECTED, it is for a plain build.
  *
+ * With PROBE_QUIET=N, it becomes quiet once it is armed, if it can. It is then made alert N calls later, unless N is 0.
+ *
  * It takes the place of the sandbox's library, so that faults come here with no agent. */
 #include "probe.h"
 
@@ -36,13 +38,22 @@ void probe_add(const char *name, void (*run)(void), bool arms_itself) {
 #ifdef UNPROTECTED
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {}
 void cordon_contain_enable(bool enabled) {}
+void cordon_levels_wait(void) {}
+void cordon_levels_rise_and_search(void) {}
 #endif
 
-void probe_arm(void) { cordon_arm(names, name_count, everything); }
+static _Atomic long calls_left, quiet_calls_left;
 
-static _Atomic long calls_left;
+void probe_arm(void) {
+    enum { WAITS = 200 };
+    const char *quiet_calls = getenv("PROBE_QUIET");
+    cordon_arm(names, name_count, everything);
+    for (int count = 0; quiet_calls && count < WAITS; count++) cordon_levels_wait();
+    if (quiet_calls) quiet_calls_left = strtol(quiet_calls, NULL, 10);
+}
 
 static void count_call(void) {
+    if (quiet_calls_left > 0 && !--quiet_calls_left) cordon_levels_rise_and_search();
     if (calls_left <= 0) return;
     if (--calls_left) return;
     cordon_contain_enable(true);
