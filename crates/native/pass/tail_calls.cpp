@@ -7,6 +7,7 @@
 
 #include "library.h"
 #include "runtime.h"
+#include "undo.h"
 #include "undo_effects.h"
 
 using namespace llvm;
@@ -107,7 +108,13 @@ Value *needsFrame(CallInst &call) {
     IRBuilder<> builder(&call);
     Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
     const Runtime runtime(*call.getModule());
-    Value *isNeeded = runtime.callSparingly(builder, "cordon_stack_needs_frame", {frame}, builder.getInt1Ty());
+    BasicBlock *own = call.getParent();
+    builder.SetInsertPoint(rarely(undo::isWatched(builder, frame), &call));
+    Instruction *answer = runtime.callSparingly(builder, "cordon_stack_needs_frame", {frame}, builder.getInt1Ty());
+    builder.SetInsertPoint(&call);
+    PHINode *isNeeded = builder.CreatePHI(builder.getInt1Ty(), 2);
+    isNeeded->addIncoming(builder.getFalse(), own);
+    isNeeded->addIncoming(answer, answer->getParent());
     return leaves ? builder.CreateOr(isNeeded, leaves) : isNeeded;
 }
 

@@ -46,6 +46,12 @@ CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *>
     return builder.CreateCall(type, runtime.function(("cordon_undo_" + name).str(), type), arguments);
 }
 
+Value *fieldOfLog(IRBuilder<> &builder, LogField index) {
+    const Runtime runtime(*builder.GetInsertBlock()->getModule());
+    GlobalVariable *log = runtime.threadLocal("cordon_undo_log", ArrayType::get(builder.getPtrTy(), 3));
+    return builder.CreateConstGEP1_32(builder.getPtrTy(), builder.CreateThreadLocalAddress(log), index);
+}
+
 // The linker defines these at the ends of each section, in every program and library that has the section.
 Constant *sectionBound(Module &module, StringRef side, StringRef section) {
     auto *bound = cast<GlobalVariable>(module.getOrInsertGlobal((side + section).str(), Type::getInt8Ty(module.getContext())));
@@ -103,7 +109,7 @@ public:
         SmallPtrSet<const Instruction *, 32> saved;
         for (const Run &run : findRuns(function, [&](const Value *pointer) { return needsEntry(pointer); })) {
             before(run.stores.front());
-            saveInline(run.extents);
+            isBrief(function) ? saveByCalls(run.extents) : saveInline(run.extents);
             saved.insert(run.stores.begin(), run.stores.end());
         }
         for (Instruction *instruction : original) {
@@ -166,11 +172,7 @@ private:
         builder.SetCurrentDebugLocation(location);
     }
 
-    Value *field(LogField index) {
-        GlobalVariable *log = runtime.threadLocal("cordon_undo_log", ArrayType::get(builder.getPtrTy(), 3));
-        return builder.CreateConstGEP1_32(builder.getPtrTy(), builder.CreateThreadLocalAddress(log), index);
-    }
-
+    Value *field(LogField index) { return fieldOfLog(builder, index); }
     Value *load(LogField index) { return builder.CreateLoad(builder.getPtrTy(), field(index)); }
     Value *asNumber(Value *pointer) { return builder.CreatePtrToInt(pointer, builder.getInt64Ty()); }
     Value *asSize(Value *number) { return builder.CreateZExtOrTrunc(number, builder.getInt64Ty()); }
@@ -190,6 +192,13 @@ private:
     void save(Value *pointer, Value *size) {
         if (!pointer->getType()->isPointerTy() || !size->getType()->isIntegerTy()) return commit();
         if (needsEntry(pointer)) callRuntime(builder, "save", {pointer, asSize(size)});
+    }
+
+    void saveByCalls(ArrayRef<Extent> extents) {
+        for (const Extent &extent : extents) {
+            Value *pointer = builder.CreateConstGEP1_64(builder.getInt8Ty(), extent.anchor, extent.offset);
+            runtime.callSparingly(builder, "cordon_undo_save_sparingly", {pointer, builder.getInt32(extent.bytes)});
+        }
     }
 
     void saveInline(ArrayRef<Extent> extents) {
@@ -334,6 +343,7 @@ private:
     }
 
     void checkCallee(Value *callee) {
+        if (isBrief(function)) return void(callRuntime(builder, "call", {callee}));
         Value *start = asNumber(sectionBound(module, "__start_", EntriesSection));
         Value *end = asNumber(sectionBound(module, "__stop_", EntriesSection));
         Value *address = asNumber(callee);
@@ -555,9 +565,7 @@ private:
             for (Value *seal : seals) before(builder.CreateStore(builder.getInt64(0), seal, true));
             if (isOriginal()) before(runtime.ifPresent(&*builder.GetInsertPoint()));
             Value *slot = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
-            Value *beyond = asNumber(builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, 1));
-            Value *sum = builder.CreateBinaryIntrinsic(Intrinsic::uadd_with_overflow, beyond, asNumber(load(InvertedTop)));
-            onlyIf(builder.CreateExtractValue(sum, 1), true);
+            onlyIf(isWatched(builder, slot), true);
             callRuntime(builder, seals.empty() ? "leave" : "leave_noted",
                         {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
         }
@@ -592,6 +600,12 @@ void registerSections(Module &module) {
 bool readsInput(const CallBase &call) {
     std::optional<Effects> effects = effectsOfCall(call);
     return effects && effects->effect == Effect::ReadsInput;
+}
+
+Value *isWatched(IRBuilder<> &builder, Value *slot) {
+    Value *beyond = builder.CreatePtrToInt(builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, 1), builder.getInt64Ty());
+    Value *invertedTop = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), fieldOfLog(builder, InvertedTop)));
+    return builder.CreateExtractValue(builder.CreateBinaryIntrinsic(Intrinsic::uadd_with_overflow, beyond, invertedTop), 1);
 }
 
 void instrument(Module &module, ArrayRef<Cloned> functions) {

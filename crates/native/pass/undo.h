@@ -2,7 +2,7 @@
 #pragma once
 
 #include "llvm/ADT/ArrayRef.h"
-#include "llvm/IR/InstrTypes.h"
+#include "llvm/IR/IRBuilder.h"
 #include "llvm/IR/Module.h"
 
 namespace cordon::undo {
@@ -17,6 +17,9 @@ struct Cloned {
 
 // Whether the call takes a checkpoint, or ends an event handler.
 bool readsInput(const llvm::CallBase &call);
+
+// Whether the runtime must be told before the frame ends whose return address lies at `slot`.
+llvm::Value *isWatched(llvm::IRBuilder<> &builder, llvm::Value *slot);
 
 // This must run last, because a store is logged only once its check has passed.
 void instrument(llvm::Module &module, llvm::ArrayRef<Cloned> functions);

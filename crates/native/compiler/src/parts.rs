@@ -59,6 +59,7 @@ const JOINED: &[&str] = &[
     "runtime/record/input.c",
     "runtime/log/log.c",
     "runtime/contain/logged_atomics.c",
+    "runtime/contain/sightings.c",
 ];
 
 const REPLAY: Part = Part {

@@ -101,6 +101,31 @@ static struct annex *turn_to_parent_of(const char *block) {
     return annex && (size_t)(block - latest.parent) < annex->parent_bytes ? annex : NULL;
 }
 
+/* The block lies at `from` in the annex's parent, beyond all that has been carved. Returns null if the annex is full. */
+static inline char *add_piece(struct annex *annex, size_t from, const char *block, size_t bytes, uint32_t origin) {
+    const size_t count = annex->count;
+    char *margin = (char *)annex + annex->used, *room = (char *)round_up((uintptr_t)margin + PIECE_PADDING, stand_in_alignment(block, bytes));
+    struct piece *piece = piece_at(annex, count);
+    if (UNLIKELY(room + bytes + PIECE_PADDING > (char *)piece)) return NULL;
+    annex->carved = from + bytes;
+    *piece = (struct piece){room - (char *)annex, bytes, from, false, origin};
+    /* The margin before it is often that of the previous piece, where a tolerated write may have stored something. */
+    margin += PIECE_PADDING;
+    clear_margin(room - PIECE_PADDING > margin ? room - PIECE_PADDING : margin);
+    clear_margin(room + bytes);
+    annex->used = room + bytes - (char *)annex;
+    __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
+    return room;
+}
+
+char *cordon_annex_add_next(const char *block, size_t bytes, uint32_t origin) {
+    struct annex *annex = latest.link ? *latest.link : NULL;
+    if (UNLIKELY(!annex || !__libc_single_threaded)) return NULL;
+    const size_t from = block - latest.parent, parent_bytes = annex->parent_bytes;
+    if (UNLIKELY(from >= parent_bytes || from < annex->carved || bytes - 1 >= parent_bytes - from)) return NULL;
+    return add_piece(annex, from, block, bytes, origin);
+}
+
 char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     struct annex *annex = latest.link ? __atomic_load_n(latest.link, __ATOMIC_ACQUIRE) : NULL;
     if (UNLIKELY(!annex || (size_t)(block - latest.parent) >= annex->parent_bytes)) {
@@ -111,19 +136,7 @@ char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     }
     size_t from = block - latest.parent;
     if (UNLIKELY(bytes - 1 >= annex->parent_bytes - from || !enter(annex))) return NULL;
-    size_t count = annex->count;
-    char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, stand_in_alignment(block, bytes));
-    if (LIKELY(from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece_at(annex, count))) {
-        *piece_at(annex, count) = (struct piece){room - (char *)annex, bytes, from, false, origin};
-        /* The margin before it is often that of the previous piece, where a tolerated write may have stored something. */
-        const size_t spare = room - ((char *)annex + annex->used + PIECE_PADDING);
-        clear_margin(room - smaller(spare, PIECE_PADDING));
-        clear_margin(room + bytes);
-        annex->used = room + bytes - (char *)annex;
-        __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
-    } else {
-        room = NULL;
-    }
+    char *room = LIKELY(from >= annex->carved) ? add_piece(annex, from, block, bytes, origin) : NULL;
     if (annex->carved < from + bytes) annex->carved = from + bytes;
     leave(annex);
     return room;

@@ -22,15 +22,16 @@ static inline bool is_annex(struct slot slot) { return (*slot_tag(slot) >> CORDO
 
 /* A stand-in is as well aligned as its block could need to be. */
 static inline size_t stand_in_alignment(const char *block, size_t bytes) {
-    uintptr_t bits = round_down((uintptr_t)block, CORDON_GRANULE) | ((uintptr_t)block % CORDON_GRANULE ? CORDON_GRANULE : 0);
-    bits |= bytes % 16 ? 16 : bytes | PAGE_BYTES;
-    return bits & -bits;
+    const uintptr_t bits = (uintptr_t)block | (bytes % 16 ? 16 : bytes | PAGE_BYTES);
+    return ((bits - 1) & ~bits | (CORDON_GRANULE - 1)) + 1;
 }
 
 /* Turns the thread to the annex of `parent`, and frees the pieces whose memory the pool is handing out as `block`. */
 void cordon_annex_prepare(struct slot parent, const char *block, size_t bytes, bool wants_room);
 /* Returns room for the block's stand-in in that annex, or null. If the block is its latest piece, it returns that. */
 char *cordon_annex_add(char *block, size_t bytes, uint32_t origin);
+/* The same, but only in the commonest case: the process has one thread, and the block follows the last in its parent. */
+char *cordon_annex_add_next(const char *block, size_t bytes, uint32_t origin);
 void cordon_annex_release(struct slot parent);
 /* The piece whose bytes or padding include `address`, or null if the annex has none. */
 struct piece *cordon_annex_find(struct slot slot, const char *address);

@@ -77,8 +77,7 @@ static union cell set_share(struct shown *shown, uint64_t share) {
     return cell;
 }
 
-void cordon_show(const void *variable, enum change change) {
-    if (__libc_single_threaded || !cordon_undo_open() || find(cell_of(variable, change))) return;
+static __attribute__((noinline)) void show_first(const void *variable, enum change change) {
     if (shown_count == SHOWN_MAX) return cordon_undo_commit();
     struct shown shown = {.cell = cell_of(variable, change)};
     /* A search must be able to undo its run, so others wait for that too. */
@@ -87,9 +86,16 @@ void cordon_show(const void *variable, enum change change) {
     own_set()->members[shown_count++] = shown;
 }
 
-void cordon_sight(const void *variable, enum change change) {
-    if (__libc_single_threaded) return;
-    const uint32_t index = cell_of(variable, change);
+void cordon_show(const void *variable, enum change change) {
+    if (!__libc_single_threaded && cordon_undo_open() && !find(cell_of(variable, change))) show_first(variable, change);
+}
+
+static bool has_other_writers(uint32_t index) {
+    const unsigned writers = (union cell){__atomic_load_n(&cells[index], __ATOMIC_SEQ_CST)}.writers;
+    return writers && (writers > 1 || !find(index));
+}
+
+static __attribute__((noinline, cold, preserve_most)) void sight_cell(uint32_t index) {
     for (uint64_t start_ms = 0;;) {
         const union cell cell = {__atomic_load_n(&cells[index], __ATOMIC_SEQ_CST)};
         struct shown *own = cell.writers ? find(index) : NULL;
@@ -106,6 +112,10 @@ void cordon_sight(const void *variable, enum change change) {
     }
 }
 
+void cordon_sight(const void *variable, enum change change) {
+    if (!__libc_single_threaded && has_other_writers(cell_of(variable, change))) sight_cell(cell_of(variable, change));
+}
+
 static bool has_only_other_writers(uint32_t index) {
     return (union cell){__atomic_load_n(&cells[index], __ATOMIC_SEQ_CST)}.writers && !find(index);
 }
@@ -118,11 +128,11 @@ static int64_t exact_now_ns(void) {
 
 /* Every request may add to one counter, so a sighting of an attack's addition is likely. While faults are expected, a reader
  * first lets those requests end. It earns the time for that as the clock runs. No rewind needs this to be safe. */
-static void await_additions(uint32_t index) {
+static __attribute__((noinline, cold, preserve_most)) void await_additions(uint32_t index) {
     /* All threads' first waits share one allowance, or a server with a thread for each client would have no limit. */
     static int64_t first_spent_until_ns;
     static __thread int64_t spent_until_ns;
-    if (__libc_single_threaded || !has_only_other_writers(index) || !cordon_expects_faults()) return;
+    if (!cordon_expects_faults()) return;
     const int64_t start_ns = exact_now_ns();
     const bool is_first = !spent_until_ns;
     if (is_first) spent_until_ns = __atomic_load_n(&first_spent_until_ns, __ATOMIC_RELAXED);
@@ -140,7 +150,8 @@ void cordon_undo_used(const void *variable) {
 }
 
 bool cordon_undo_loaded(const void *variable) {
-    await_additions(cell_of(variable, ADDITION));
+    if (__libc_single_threaded) return false;
+    if (has_only_other_writers(cell_of(variable, ADDITION))) await_additions(cell_of(variable, ADDITION));
     cordon_undo_used(variable);
     uint64_t *known = &known_rewinds[cordon_log.pauses % HANDLERS_MAX];
     const uint64_t before = *known;

@@ -102,8 +102,9 @@ static inline void append(const char *from, size_t size) {
 }
 
 bool cordon_undo_in_fresh_block(const char *address, size_t size) {
-    for (unsigned index = 0; index < cordon_log.fresh_block_count && index < FRESH_BLOCKS_MAX; index++) {
-        struct extent block = cordon_log.fresh_blocks[index];
+    const unsigned count = cordon_log.fresh_block_count;
+    for (unsigned age = 1; age <= count && age <= FRESH_BLOCKS_MAX; age++) {
+        struct extent block = cordon_log.fresh_blocks[(count - age) % FRESH_BLOCKS_MAX];
         if (address >= block.start && address < block.end) return size <= (size_t)(block.end - address);
     }
     return false;
@@ -154,16 +155,20 @@ void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *)) {
     cordon_log.fresh_blocks[cordon_log.fresh_block_count++ % FRESH_BLOCKS_MAX] = (struct extent){block, (char *)block + bytes};
 }
 
-size_t cordon_undo_enlargement(uint64_t origin) {
-    if (cordon_log.pauses) return 0;
-    if (origin) cordon_log.latest_allocation = origin + cordon_undo_log.allocations;
-    *origin_word(origin) |= origin_bit(origin);
+static __attribute__((noinline, cold, preserve_most)) size_t enlargement_in_repeated_run(uint64_t origin) {
     struct enlargement *enlargement = &cordon_log.enlargement;
     for (unsigned index = 0; origin && index < enlargement->refusal_count; index++)
         if (cordon_log.refusals[index] == cordon_log.latest_allocation) return cordon_log.has_refused = true, CORDON_UNDO_REFUSED;
     if (origin != enlargement->origin && !(enlargement->earlier_origins & origin_bit(origin))) return 0;
     enlargement->total_bytes += enlargement->bytes;
     return enlargement->total_bytes <= ENLARGED_BYTES_MAX ? enlargement->bytes : 0;
+}
+
+size_t cordon_undo_enlargement(uint64_t origin) {
+    if (cordon_log.pauses) return 0;
+    if (origin) cordon_log.latest_allocation = origin + cordon_undo_log.allocations;
+    *origin_word(origin) |= origin_bit(origin);
+    return cordon_log.enlargement.bytes | cordon_log.enlargement.refusal_count ? enlargement_in_repeated_run(origin) : 0;
 }
 
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes) {
