@@ -1,8 +1,8 @@
-"""Compares two builds of a server under the very first attack, which a quiet server meets with no undo log.
+"""Compares two builds of a server under the very first attack, which may find it quiet.
 
-One is the usual build, and the other has the options of `--rival`. Each bug has a fleet of its own, and the
-signatures of one attack on a detector. Each variant then meets a fresh server of each build, which other clients
-have used and go on using.
+One is the usual build, and the other has the options of `--rival`, by which it checks everywhere. Each bug has a fleet of
+its own, and the signatures of one attack on a detector. Each variant then meets a fresh server of each build, which other
+clients have used and go on using.
 """
 import asyncio
 import json
@@ -29,6 +29,7 @@ LINGER_S = 0.06
 SIGNATURE_S = 5
 # A variant that has not been counted by then was not stopped.
 COUNT_S = 2
+LEVEL_QUIET = 3
 
 
 def build_rival(example: Protected) -> Path:
@@ -53,9 +54,9 @@ def earn_signature(example: Protected, api: str, bug: str) -> None:
 
 
 def level_offset(program: Path) -> int:
-    """Where the program has the byte that is zero while it runs plain code."""
+    """Where the program has its `enum cordon_level`."""
     symbols = subprocess.run(["nm", program], check=True, capture_output=True, text=True).stdout.splitlines()
-    return next(int(line.split()[0], 16) for line in symbols if line.endswith(" cordon_armed"))
+    return next(int(line.split()[0], 16) for line in symbols if line.endswith(" cordon_level"))
 
 
 def is_quiet(server: Guarded, offset: int) -> bool:
@@ -64,7 +65,7 @@ def is_quiet(server: Guarded, offset: int) -> bool:
     first_mapping = next(line for line in (process / "maps").read_text().splitlines() if line.endswith(program))
     with open(process / "mem", "rb", buffering=0) as memory:
         memory.seek(int(first_mapping.partition("-")[0], 16) + offset)
-        return memory.read(1) == b"\0"
+        return memory.read(1)[0] == LEVEL_QUIET
 
 
 async def meet(example: Protected, server: Guarded, offset: int, variant: list[bytes]) -> Counter[str]:
@@ -120,11 +121,11 @@ def compare(example: Protected, rival: Path, bug: str) -> bool:
         counts = {key: int(tally[key]) for key in ("quiet", "stopped", "ran_on", "ended", "right", "wrong", "lost")}
         print(json.dumps({"bug": bug, "build": build, "variants": len(variants), **counts}), flush=True)
     # A process that has ended takes the other clients' requests with it.
-    harms = ["ended", "wrong"] + ([] if usual["ended"] else ["lost"])
-    return other["stopped"] >= usual["stopped"] > 0 and all(other[key] <= usual[key] for key in harms)
+    harms = ["ended", "wrong", "ran_on"] + ([] if other["ended"] else ["lost"])
+    return usual["stopped"] >= other["stopped"] > 0 and all(usual[key] <= other[key] for key in harms)
 
 
 def run(example: Protected) -> bool:
-    """Returns whether the rival stops as many variants, and ends no more processes."""
+    """Returns whether the usual build stops and undoes as many variants as the rival, and ends no more processes."""
     rival = build_rival(example)
     return all([compare(example, rival, bug) for bug in example.bugs])

@@ -68,16 +68,6 @@ void settleCopy(Function &copy, Function &original) {
     copy.removeFnAttr(Attribute::WillReturn);
 }
 
-constexpr const char *BriefKind = "cordon-brief";
-
-void markBrief(Function &copy) {
-    copy.addFnAttr(BriefKind);
-    copy.addFnAttr(Attribute::OptimizeForSize);
-    copy.addFnAttr(Attribute::MinSize);
-}
-
-bool isBrief(const Function &copy) { return copy.hasFnAttribute(BriefKind); }
-
 // The test is machine code that precedes the function's own. It therefore costs two instructions, leaves every
 // register as it was, and works for any parameters.
 void divertEntry(Function &function, Function &other, Constant *flag, bool whileClear) {
@@ -167,7 +157,7 @@ void callCopies(Function &copy, const AllCopies &all, bool isQuiet) {
                              name.starts_with("__") || !hasPlainName(*callee);
             bool isOrdinary = !call->doesNotReturn() && !call->hasFnAttr(Attribute::ReturnsTwice);
             // Unoptimised code would keep both calls' values in its frame.
-            if (!isLibrary && isOrdinary && !call->isMustTailCall() && !copy.hasOptNone() && !isBrief(copy))
+            if (!isLibrary && isOrdinary && !call->isMustTailCall() && !copy.hasOptNone())
                 callExportedCopy(*call, *callee, isQuiet);
             continue;
         }

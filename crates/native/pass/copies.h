@@ -14,10 +14,6 @@ llvm::Function *cloneForChecks(llvm::Function &original);
 // Gives a copy the linkage, section and attributes that suit it.
 void settleCopy(llvm::Function &copy, llvm::Function &original);
 
-// A brief copy runs seldom, and never for long. So it is compiled for size.
-void markBrief(llvm::Function &copy);
-bool isBrief(const llvm::Function &copy);
-
 // Makes `function` jump to `other` while the byte at `flag` is set, or with `whileClear`, while it is not.
 void divertEntry(llvm::Function &function, llvm::Function &other, llvm::Constant *flag, bool whileClear = false);
 

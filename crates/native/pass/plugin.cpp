@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "llvm/ADT/SmallVectorExtras.h"
-#include "llvm/Analysis/CFG.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/Verifier.h"
@@ -75,12 +74,6 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
 
     std::shared_ptr<Names> names;
 };
-
-bool hasLoop(const Function &function) {
-    SmallVector<std::pair<const BasicBlock *, const BasicBlock *>> backEdges;
-    FindFunctionBackedges(function, backEdges);
-    return !backEdges.empty();
-}
 
 class Instrumenter {
 public:
@@ -192,8 +185,6 @@ private:
         if (points.empty()) return {};
         Resumed resumed = makeResumable(function, points, frame);
         resumed.function->setName(original.getName() + ".resumed");
-        // Its callees are as fast as ever, so only a loop of its own could show that it is slow.
-        if (!original.hasOptNone() && !hasLoop(*resumed.function)) markBrief(*resumed.function);
         indirectCalls.expose(*resumed.function);
         addChecks(*resumed.function, original, resumed.frame, resumed.start);
         joinFrame(*resumed.function, {});

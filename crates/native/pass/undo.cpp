@@ -109,7 +109,7 @@ public:
         SmallPtrSet<const Instruction *, 32> saved;
         for (const Run &run : findRuns(function, [&](const Value *pointer) { return needsEntry(pointer); })) {
             before(run.stores.front());
-            isBrief(function) ? saveByCalls(run.extents) : saveInline(run.extents);
+            saveInline(run.extents);
             saved.insert(run.stores.begin(), run.stores.end());
         }
         for (Instruction *instruction : original) {
@@ -192,13 +192,6 @@ private:
     void save(Value *pointer, Value *size) {
         if (!pointer->getType()->isPointerTy() || !size->getType()->isIntegerTy()) return commit();
         if (needsEntry(pointer)) callRuntime(builder, "save", {pointer, asSize(size)});
-    }
-
-    void saveByCalls(ArrayRef<Extent> extents) {
-        for (const Extent &extent : extents) {
-            Value *pointer = builder.CreateConstGEP1_64(builder.getInt8Ty(), extent.anchor, extent.offset);
-            runtime.callSparingly(builder, "cordon_undo_save_sparingly", {pointer, builder.getInt32(extent.bytes)});
-        }
     }
 
     void saveInline(ArrayRef<Extent> extents) {
@@ -343,7 +336,6 @@ private:
     }
 
     void checkCallee(Value *callee) {
-        if (isBrief(function)) return void(callRuntime(builder, "call", {callee}));
         Value *start = asNumber(sectionBound(module, "__start_", EntriesSection));
         Value *end = asNumber(sectionBound(module, "__stop_", EntriesSection));
         Value *address = asNumber(callee);

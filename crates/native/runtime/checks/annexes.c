@@ -118,14 +118,6 @@ static inline char *add_piece(struct annex *annex, size_t from, const char *bloc
     return room;
 }
 
-char *cordon_annex_add_next(const char *block, size_t bytes, uint32_t origin) {
-    struct annex *annex = latest.link ? *latest.link : NULL;
-    if (UNLIKELY(!annex || !__libc_single_threaded)) return NULL;
-    const size_t from = block - latest.parent, parent_bytes = annex->parent_bytes;
-    if (UNLIKELY(from >= parent_bytes || from < annex->carved || bytes - 1 >= parent_bytes - from)) return NULL;
-    return add_piece(annex, from, block, bytes, origin);
-}
-
 char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     struct annex *annex = latest.link ? __atomic_load_n(latest.link, __ATOMIC_ACQUIRE) : NULL;
     if (UNLIKELY(!annex || (size_t)(block - latest.parent) >= annex->parent_bytes)) {

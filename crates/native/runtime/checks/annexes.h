@@ -30,8 +30,6 @@ static inline size_t stand_in_alignment(const char *block, size_t bytes) {
 void cordon_annex_prepare(struct slot parent, const char *block, size_t bytes, bool wants_room);
 /* Returns room for the block's stand-in in that annex, or null. If the block is its latest piece, it returns that. */
 char *cordon_annex_add(char *block, size_t bytes, uint32_t origin);
-/* The same, but only in the commonest case: the process has one thread, and the block follows the last in its parent. */
-char *cordon_annex_add_next(const char *block, size_t bytes, uint32_t origin);
 void cordon_annex_release(struct slot parent);
 /* The piece whose bytes or padding include `address`, or null if the annex has none. */
 struct piece *cordon_annex_find(struct slot slot, const char *address);

@@ -144,7 +144,8 @@ static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t byt
     return copy;
 }
 
-static FLAT __attribute__((noinline)) void *replace_any(char *block, size_t bytes, uint32_t origin) {
+/* A listed allocator returns this function's result in place of `block`. */
+FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
     const bool has_contents = !(origin & CORDON_UNINITIALISED);
     origin &= ~CORDON_UNINITIALISED;
     if (cordon_mode) {
@@ -153,15 +154,8 @@ static FLAT __attribute__((noinline)) void *replace_any(char *block, size_t byte
         if (added || cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin))
             return stand_in_for(block, bytes, origin, false, has_contents);
     }
-    char *copy = cordon_annex_add_next(block, bytes, origin) ?: cordon_annex_add(block, bytes, origin);
+    char *copy = cordon_annex_add(block, bytes, origin);
     if (UNLIKELY(!copy)) return stand_in_for(block, bytes, origin, true, has_contents);
     if (has_contents && copy != block) cordon_copy(copy, block, bytes);
     return copy;
-}
-
-/* A listed allocator returns this function's result in place of `block`. A dormant server's usual case saves no registers. */
-FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
-    const bool is_usual = !cordon_mode && origin % (1 << CORDON_ORIGIN_SHIFT) == CORDON_UNINITIALISED;
-    char *copy = LIKELY(is_usual) ? cordon_annex_add_next(block, bytes, origin - CORDON_UNINITIALISED) : NULL;
-    return LIKELY(copy) ? copy : replace_any(block, bytes, origin);
 }

@@ -53,10 +53,6 @@ void cordon_undo_call(const void *callee) {
     if (!is_entry(callee)) cordon_undo_commit();
 }
 
-/* Code that is compiled for size calls this, and saves no registers. It is apart from `cordon_undo_save` so that it keeps a frame,
- * by which a crash there finds its site. */
-__attribute__((preserve_most)) void cordon_undo_save_sparingly(const void *address, unsigned size) { cordon_undo_save(address, size); }
-
 /* These surround a library's function that keeps state. The program may have one of its own by that name, which logs. */
 void cordon_undo_pause_for(const void *callee) {
     if (!is_entry(callee)) cordon_undo_pause();
