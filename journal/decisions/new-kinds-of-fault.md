@@ -55,6 +55,8 @@ The signature has no object, or it would cover every overrun of that struct, and
 
 A client who knew the word could have a correct server echo it. So each process draws its own from the processor, and a member's never leaves its sandbox. That takes the place of two replays with two fillers: a certificate needs 2f+1 replays, each with another. The test has a detector's own filler echoed, and no host signs it.
 
+At first the origin was mixed with the key, so about one filler in 64 had a zero byte, which ends a text. That is probably why the test failed once: its echo would be cut short, and really have unwritten bytes. Every byte now has its top bit set.
+
 The signature names the allocation, and makes its blocks start as zeros. It drops nobody, and `check` ignores it. A replay goes on filling those blocks, so that the evidence still holds.
 
 **Its risk is elsewhere.** A program that counts on fresh memory being zero may crash once that is filled, on a detector and in every replay. That crash would be signed.
