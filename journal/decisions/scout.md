@@ -37,6 +37,19 @@ Three variants of each bug, from a seed that nothing was tuned on. 694dc24a and 
 
 The rounds before include a few whose trials were all remembered, and those after leave out a round that only waited for a guess. So the gain in depth is somewhat less than those columns say. Processor time fell by a quarter for OpenSSL and a third for dnsmasq, and rose by up to a third for memcached. The evidence had 3,766 runs of three original bytes before, and 3,767 after.
 
+On idle cores, 694dc24a and 2a90b382 then ran `examples/run trial NAME WORK --seed 5527 --variants 7 --legitimate 5 --sites 10` in turn, three times. Each trial had eight of 32 EPYC cores, and four ran at once. A cell has the three runs, in ms from the attack until all eight hosts were armed.
+
+| | Worst bug before | After | Best bug before | After |
+|---|---|---|---|---|
+| OpenSSL | 966, 947, 946 | **1,315, 970, 1,121** | 266, 300, 294 | **342, 267, 345** |
+| memcached | 433, 477, 429 | 337, 318, 396 | 99, 114, 88 | 89, 81, 98 |
+| nginx-tls | 394, 371, 363 | 318, 247, 298 | 227, 237, 232 | 178, 159, 170 |
+| gearmand | 293, 327, 586 | 281, 263, 375 | 79, 83, 69 | 83, 84, 90 |
+| Redis | 370, 346, 414 | 309, 295, 289 | 127, 146, 130 | 103, 94, 88 |
+| dnsmasq | 92, 90, 104 | 54, 42, 60 | 55, 60, 53 | 45, 41, 53 |
+
+**OpenSSL's worst bug got slower,** and we have not found why. Its three middle bugs gained, by a tenth to a quarter. Every Redis trial failed in both versions, since [one variant ends a server](../bugs/stopped-attack-ends-worker.md). 2a90b382 lacks the later dropping of lines.
+
 | Each change by itself, on the variants for tuning | Without | With |
 |---|---|---|
 | Players and the scout: rounds and replays of nginx's `long-password` | 20, 54 | 11, 59 |

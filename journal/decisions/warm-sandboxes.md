@@ -46,6 +46,8 @@ In separate groups niceness does nothing, and the server kept only 48% and 37%. 
 
 ## The demo on a machine with stolen time
 
+On 32 idle cores, d7b9108c and 694dc24a each ran the demo three times in turn, and kept every promise. They confirmed in 120 to 125 ms and 157 to 247, and were immune in 295 to 348 and 278 to 382. So the trouble comes with load.
+
 `cordon demo` was unsteady with 2,000 hosts on one machine whose hypervisor took up to 30% of its time. In the worst run, 140 replay threads were waiting in `mkdir`, and three calls got no answer in 10 s.
 Every use of the code cache made its folder again, which locks the parent even if the folder exists, and the lab's hosts share that folder. It is now made only if it is missing. We did not confirm that this was the call in which they waited, and these runs are too few to show a gain.
 

@@ -1175,5 +1175,5 @@ A second reader also accepts the plant for S6, both watchers' controls and `save
 
 | Change | Verdict |
 |---|---|
-| `unwritten_bytes_in_a_reply.py` sent a detector's random filler as text. One run in 24 had a zero in it, which made the request a true attack. It now sends the filler in hex, and the server fills its whole block with it | Changed after it failed. Awaits a second reader |
-| `stalled_large_bodies_fill_api.py` failed once, and we found two ways to make it fail. If its own process stalls for 3 s between connecting and sending, the API rightly closes the silent clients and is no longer full, so each client now sends as it connects. If the agent runs out of descriptors, it did not count as full. That was a bug, and a second host now tests it. We do not know which of the two that run met | Changed after it failed. Awaits a second reader |
+| `unwritten_bytes_in_a_reply.py` sent a detector's random filler as text. One run in 24 had a zero in it, which made the request a true attack. It now sends the filler in hex, and the server fills its whole block with it | Changed after it failed. As strict, though the request no longer holds the raw filler |
+| `stalled_large_bodies_fill_api.py` failed once, and we found two ways to make it fail. If its own process stalls for 3 s between connecting and sending, the API rightly closes the silent clients and is no longer full, so each client now sends as it connects. If the agent runs out of descriptors, it did not count as full. That was a bug, and a second host now tests it. We do not know which of the two that run met | Changed after it failed. The same assertion, on two hosts. It no longer has a crowd that connects in silence, and does not assert which limit each host meets |

@@ -89,7 +89,7 @@ pub(crate) struct Agent {
     pub check_memory: BodyMemory,
     /// Where the API's calls for the status, the log and the metrics wait for `protocol`.
     pub views: Lane,
-    /// Whether the API has as many connections as it may, so that further clients wait.
+    /// Whether the API has as many connections as it may, or can accept no more, so that further clients wait.
     pub api_is_full: AtomicBool,
     /// One permit for each client that may stall in its request while the API is full.
     pub stalled_clients: Semaphore,
