@@ -22,7 +22,7 @@ The first round already gives all that the brief asks for: 2f+1 seals on members
 | ... wake-ups | 6.1 | 6.0 | |
 | A member's processor time, ms | 26 to 28 | 22 to 25 | |
 
-**The trip is paid for with a third check.** That comes with the next pulse, so it delays the last host only where a machine is still at work on the voucher by then. At 250 hosts a core we reason that it could add 100 ms in half of the outbreaks, which was not measured.
+**The trip is paid for with a third check.** That comes with the next pulse, so it delays the last host only where a machine is still at work on the voucher by then. At 250 hosts a core we reason that it could add 100 ms in half of the outbreaks, which was not measured. At 83 a core, [it did not show](../runs/crowded-at-forty-thousand.md#one-bug-with-and-without-the-voucher).
 `thirty-bugs` did not change: its last host took 475, 568 and 456 ms at the median, and 1,002, 1,589 and 1,089 at worst.
 
 ## Options

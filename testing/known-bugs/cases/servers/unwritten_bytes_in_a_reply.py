@@ -53,7 +53,6 @@ def case():
     detector = Server(fleet.hosts[0], folder, "always")
     wait_for(lambda: [it["detector"] for it in fleet.hosts[0].status().get("servers", [])] == [True])
     filler = beat(detector, b"64x")[8:16]
-    # The filler is random, and may have a byte that would end a text.
     assert min(filler) >= 0x80
     for harmless in b"BEAT " + SECRET, b"PAIR 0", b"FILL " + filler[::-1].hex().encode():
         code, reply = fleet.hosts[1].detect(harmless)
