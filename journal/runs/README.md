@@ -5,6 +5,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 ## The protocol
 
 - [From a real attack to the last of 40,000 hosts](real-path-at-forty-thousand.md): where the time goes with nginx, Redis and OpenSSL, in 0.3.0 and with the search in rounds.
+- [The real path, with the scout and the voucher](real-path-with-vouchers.md): little gain at 40,000 hosts, and 295 servers that variants of one bug ended.
 - [40,000 and 160,000 hosts on 480 cores](crowded-at-forty-thousand.md): the voucher gains 35 ms, and thirty bugs still collapse a slow machine.
 - [Confirming first, measured](confirm-first-measured.md): that design against ordering first, and delivery against gossipsub.
 - [Sweeping the joined protocol](sweeps-after-the-merge.md): what failed once the pulse, vouchers and the new intake ran together, and three costs that one liar could raise.
