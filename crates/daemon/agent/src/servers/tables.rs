@@ -54,7 +54,10 @@ fn decide(agent: &Agent, service: &str, program: Option<Identity>) -> (Table, bo
     };
     table.provisional =
         !standing.has_log() || !standing.may_block || (lacks_head && table.tolerated.is_none());
-    (if table.provisional { table.after(&last) } else { table }, lacks_head)
+    let mut table = if table.provisional { table.after(&last) } else { table };
+    // A list that was made while the host caught up may lack some builds' faults, so its file must not pass for complete.
+    table.provisional |= lacks_head && program.is_none() && last.provisional;
+    (table, lacks_head)
 }
 
 #[derive(Clone, Copy, PartialEq)]
