@@ -127,3 +127,7 @@ A neighbouring server kept 55% and 35% of its speed in the 3 s after a restart o
 - **Sandboxes end with their agent,** so an attack just after a detector's restart waits for one start-up. A sandbox ends when its channel closes, and nothing traces it. So a stopping agent could fork a process that holds the channels for ten seconds, and hands them to the next. But the unit would need `KillMode=process`, and a snapshot's twenty fields would become a format. We did not build it.
 - **A file that builds share is [moved once](moving-builds.md#moving-a-file-once), but stored with each.** Linking the unpacked copies would change each one's time of change at every deploy, and a replay could see the count of links. Sharing the packed pieces, as hard links into a pool with holes in each build's file, needs a new format for the data folder, which 0.3.0 could not go back to. The commit "Store a large piece once, however many builds share it" has a draft, with which two builds of 200 MB took 194 MB of a host's disk, and not 385.
 - **A nominee has every live build before it accepts,** or is replaced after 2 s, and a rotation that runs out of nominees is reported as stalled. It does not wait to be warm, since a member's budget holds only a sixth of 600 builds.
+
+## A saved table that passed for complete
+
+A host that had lost its disk could save the tolerated faults of only the first build while it caught up. If it then lacked the next build's head, it kept that list and dropped the mark `provisional`. The test of an upgrade under attack failed in 4 of 12 runs for that. The file now keeps its mark until the head comes, and 24 runs passed. A server that follows only that file cannot lift a signature meanwhile.

@@ -2,6 +2,15 @@
 
 By default an armed server checks only the functions that its signatures name, until a named object comes to exist. It keeps its undo log all the time, so the first attack ends exactly as it would if everything were checked. That wins back only a part of the lost speed, and we found no rule that drops the log and keeps that promise.
 
+On 32 idle EPYC cores, d4e9cb26 ran `cordon-server-bench --setups plain,dormant,planted --rounds 3 --seconds 0.4 --replays 1 --seed 977` three times. A cell has the range of those runs' medians, as a share of the plain build's requests a second. The older program took none of those runs, since it lacked an option, so this shows no gain by itself.
+
+| | Dormant | Four bugs, each by itself | The dearest bug |
+|---|---|---|---|
+| nginx | 0.94 to 0.95 | 0.64 to 0.68 | 0.52 to 0.53, `keep-alive-header` |
+| Redis | 0.97 to 0.99 | 0.71 to 0.82 | 0.70 to 0.72, `stale-name` |
+
+By processor time, each is 0.01 to 0.05 lower.
+
 ## The problem
 
 One signature switched every function to its checked and logged copy, so nginx kept about half of its speed and Redis two thirds, wherever the bug was. The aim was to come within 0.03 of a dormant server where traffic avoids the bug, and to give up no protection.

@@ -55,3 +55,4 @@ A cell has the median and the worst outbreak, in ms from the sending of the faul
 A third of the attacks ran on, where half had. Those that were taken with the first two seeds are nearly all one variant of `redis/range-past-end`, as far as the results list them. The `unchecked` ones that they list are another, whose replay was over its budget.
 
 **The servers that ended were sent variants of `redis/stale-name`.** That looks like [the known case](../decisions/quiet-level.md), in which a variant first uses the freed name at a site that has no signature yet. The last table had only the first two seeds, and 0.3.0 lost 48 servers with the second.
+It is not new. With that seed and 150 hosts on one machine, 694dc24a and a3b3cadc each lost four Redis servers to the same bug, in one run each.
