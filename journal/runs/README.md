@@ -22,6 +22,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [Blind bugs in whole servers](blind-servers.md): the first run stopped and contained 18 of 19, and blocked no legitimate request.
 - [Six real servers, and four test suites](six-servers.md): what live attacks and fully armed test runs found.
 - [Six more servers](six-more-servers.md): PostgreSQL, OpenSSH, BIND, Postfix, Dovecot and PHP-FPM, behind logins and across programs.
+- [Four untried servers](four-untried-servers.md): uWSGI, Knot DNS, FreeRADIUS and OpenLDAP, by the manual alone.
 - [Three real servers](real-servers.md): nginx, Redis and OpenSSL, tested against the native servers and against ModSecurity.
 
 ## Testing, and what it found

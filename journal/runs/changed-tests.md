@@ -1177,3 +1177,13 @@ A second reader also accepts the plant for S6, both watchers' controls and `save
 |---|---|
 | `unwritten_bytes_in_a_reply.py` sent a detector's random filler as text. One run in 24 had a zero in it, which made the request a true attack. It now sends the filler in hex, and the server fills its whole block with it | Changed after it failed. As strict, though the request no longer holds the raw filler |
 | `stalled_large_bodies_fill_api.py` failed once, and we found two ways to make it fail. If its own process stalls for 3 s between connecting and sending, the API rightly closes the silent clients and is no longer full, so each client now sends as it connects. If the agent runs out of descriptors, it did not count as full. That was a bug, and a second host now tests it. We do not know which of the two that run met | Changed after it failed. The same assertion, on two hosts. It no longer has a crowd that connects in silence, and does not assert which limit each host meets |
+
+## Three late readings
+
+A second reader read these diffs, and did not run them.
+
+| Change | Verdict |
+|---|---|
+| c8e0a464 keeps a saved table provisional while its tolerated faults are those of a partial log | No test changed, and none was added. It only sets the flag, after the table is decided, so the file has the same names. A server that follows the file takes no revocation from it until the build's head has come |
+| a4df2350 moves `ready-without-module.patch` to `can_use_all` | As strict. It switches off the same branch, and applies |
+| fbbd8d07 counts attacks that ran on apart from those that were stopped | As strict: the same attacks breach the same promise, and the summary no longer calls the others stopped. **An attack that ran on is still no breach.** It is known only from the host's own counter, so one fault's late count can be given to the next attack |
