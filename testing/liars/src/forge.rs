@@ -24,23 +24,23 @@ impl Endorsers {
     }
 
     /// The f+1 junk liars that rank best as witnesses for this host, or as many as there are.
-    pub fn best(cx: &Context) -> Self {
+    pub fn best(cx: &Context, build: BuildId) -> Self {
         let env = &cx.state.env;
-        let liars = by_rank(cx).filter(|&host| matches!(env.role(host), Role::Junk(_)));
+        let liars = by_rank(cx, build).filter(|&host| matches!(env.role(host), Role::Junk(_)));
         Self::of(cx, liars.map(|host| (host, env.identity(host))))
     }
 
     /// This host's assigned witnesses. Use it only for a true bug. Any correct witness would report
     /// such a bug if asked, so these reports stand in for ones that the liar gathered beforehand.
-    pub fn witnesses(cx: &Context) -> Self {
-        Self::of(cx, by_rank(cx).map(|host| (host, cx.state.env.identity(host))))
+    pub fn witnesses(cx: &Context, build: BuildId) -> Self {
+        Self::of(cx, by_rank(cx, build).map(|host| (host, cx.state.env.identity(host))))
     }
 
     /// The best-ranked witnesses, honest or not. Their reports are sealed with this host's key, so
     /// they are invalid.
-    pub fn impersonated(cx: &Context) -> Self {
+    pub fn impersonated(cx: &Context, build: BuildId) -> Self {
         let key = cx.state.env.identity(cx.me());
-        Self::of(cx, by_rank(cx).map(|host| (host, key.clone())))
+        Self::of(cx, by_rank(cx, build).map(|host| (host, key.clone())))
     }
 
     fn of(cx: &Context, hosts: impl Iterator<Item = (HostId, SecretKey)>) -> Self {
@@ -63,13 +63,13 @@ impl Endorsers {
     }
 }
 
-/// This host, unless it is a member, and then its witnesses from the best rank down.
-fn by_rank<'a>(cx: &Context<'a>) -> impl Iterator<Item = HostId> + use<'a> {
+/// This host, unless it is a member, and then its witnesses for `build` from the best rank down.
+fn by_rank<'a>(cx: &Context<'a>, build: BuildId) -> impl Iterator<Item = HostId> + use<'a> {
     let (chain, me) = (cx.chain(), cx.me());
     Some(me)
         .filter(|&me| !chain.committee().has(me))
         .into_iter()
-        .chain(intake::witnesses(chain, me))
+        .chain(intake::witnesses(chain, me, build))
 }
 
 /// A signature that no input trips. Liars that use the same `salt` at one height get the same one.

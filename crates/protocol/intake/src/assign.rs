@@ -9,22 +9,13 @@ use rand::{RngExt, SeedableRng};
 
 use crate::config::{AGGREGATORS, NEAR_WITNESSES, wave_size};
 
-/// All hosts but `submitter` and the members, as its list of witnesses. It asks the first of them for
-/// reports, and those are in its own datacenter.
+/// The witnesses of `build` but `submitter` and the members, in the order in which it asks them for reports. The warm ones
+/// come first, and the first of those are in its own datacenter.
 ///
-/// The order depends on the submitter and not on the bug. A liar could invent a million bugs in search
+/// The order depends on the submitter and the service, and not on the bug. A liar could invent a million bugs in search
 /// of a list that starts with its accomplices, but it has only one identity. A draw does not reshuffle
 /// the list either, because every candidate that was then on its way would be doubted.
-pub fn witnesses(chain: &Chain, submitter: HostId) -> impl Iterator<Item = HostId> {
-    witnesses_among(chain, submitter, Witnesses::EVERY_HOST)
-}
-
-/// The same list, of only the hosts that witness for the service of `build`. That is all of them in most fleets.
-pub fn witnesses_for(
-    chain: &Chain,
-    submitter: HostId,
-    build: BuildId,
-) -> impl Iterator<Item = HostId> {
+pub fn witnesses(chain: &Chain, submitter: HostId, build: BuildId) -> impl Iterator<Item = HostId> {
     witnesses_among(chain, submitter, chain.witnesses_of(build))
 }
 
@@ -35,21 +26,21 @@ pub fn witnesses_among(
 ) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
     let seed = Digest::of("cordon witnesses", &(fleet.id(), submitter));
-    let near = in_datacenter(chain, submitter, seed).filter(|&it| among.include(it));
-    let near = near.take(NEAR_WITNESSES).collect::<Vec<_>>();
-    let far = Shuffle::new(seed, fleet.count() as u32).iter().map(|position| fleet.nth(position));
-    let listed = near.clone();
-    let far = far.filter(move |host| {
-        among.include(*host) && !listed.contains(host) && is_other_ordinary(chain, submitter, *host)
+    let near = Vec::from_iter(warm_near(chain, submitter, among, seed).take(NEAR_WITNESSES));
+    let far = [true, false].into_iter().flat_map(move |is_warm| {
+        fleet
+            .shuffled(seed)
+            .filter(move |&it| among.include(it) && among.is_warm(fleet, it) == is_warm)
     });
+    let listed = near.clone();
+    let far =
+        far.filter(move |it| !listed.contains(it) && is_other_ordinary(chain, submitter, *it));
     near.into_iter().chain(far)
 }
 
 /// The hosts that are sent the input first.
 pub fn first_wave(chain: &Chain, submitter: HostId, build: BuildId) -> Vec<HostId> {
-    witnesses_for(chain, submitter, build)
-        .take(wave_size(chain.committee().weak_quorum()))
-        .collect()
+    witnesses(chain, submitter, build).take(wave_size(chain.committee().weak_quorum())).collect()
 }
 
 /// All hosts that must hold `build`, in the order in which `submitter` searches them. The first waves, and the places that count
@@ -85,21 +76,22 @@ pub(crate) fn search_order(
 pub fn aggregators(chain: &Chain, submitter: HostId, signature: Signature) -> Vec<HostId> {
     // The label keeps an earlier name for aggregators. Changing it would assign different hosts.
     let seed = Digest::of("cordon marshals", &(chain.fleet().id(), signature));
-    let among = chain.witnesses_of(signature.build);
-    in_datacenter(chain, submitter, seed)
-        .filter(|&it| among.include(it))
+    warm_near(chain, submitter, chain.witnesses_of(signature.build), seed)
         .take(AGGREGATORS)
         .collect()
 }
 
-/// The other hosts of `host`'s datacenter that are outside the committee, shuffled by `seed`.
-fn in_datacenter(chain: &Chain, host: HostId, seed: Digest) -> impl Iterator<Item = HostId> {
+/// The other warm witnesses of `host`'s datacenter that are outside the committee, shuffled by `seed`.
+fn warm_near(
+    chain: &Chain,
+    host: HostId,
+    among: Witnesses,
+    seed: Digest,
+) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
-    let walk = move |datacenter| {
-        let positions = Shuffle::new(seed, fleet.positions(datacenter)).iter();
-        positions.map(move |position| fleet.at(datacenter, position))
-    };
-    let hosts = fleet.datacenter_of(host).into_iter().flat_map(walk);
+    let warm = fleet.datacenter_of(host).map(|it| among.warm_in(fleet, it)).unwrap_or_default();
+    let places = Shuffle::new(seed, warm.len() as u32).iter();
+    let hosts = places.filter_map(move |place| warm.get(place as usize).copied());
     hosts.filter(move |&other| is_other_ordinary(chain, host, other))
 }
 

@@ -66,7 +66,7 @@ mod want_limiter;
 mod witness;
 
 pub use admission::Seated;
-pub use assign::{aggregators, first_wave, witnesses, witnesses_among, witnesses_for};
+pub use assign::{aggregators, first_wave, witnesses, witnesses_among};
 pub use config::Limits;
 pub use intake::{Counts, Intake};
 pub use message::{Claim, Message};

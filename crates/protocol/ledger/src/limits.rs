@@ -111,3 +111,7 @@ pub(crate) const WITNESSED_BYTES: u64 = 384 << 20;
 /// That is 82 for a committee of 31, so a lost datacenter and a few liars leave several times the 11 that are needed.
 pub(crate) const WITNESSES_MIN: u64 = 16;
 pub(crate) const WITNESSES_PER_REPORT: u64 = 6;
+
+/// About this many of a service's witnesses in each datacenter are warm. That is twice the 64 that count as assigned to
+/// a submitter, so chance never leaves fewer than those. A smaller datacenter has all of its witnesses warm.
+pub(crate) const WARM_WITNESSES: u64 = 128;

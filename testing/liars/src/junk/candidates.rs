@@ -1,9 +1,11 @@
 //! Builds the false candidates of each kind of junk.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cordon_control_block::{Junk, JunkKind, Outbreak};
 use cordon_host::{Message, gossip, intake};
-use cordon_ledger::{Candidate, Epoch, HostId, Signature};
+use cordon_ledger::{BuildId, Candidate, Epoch, HostId, Signature};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -21,37 +23,38 @@ const WITNESSES: usize = 32;
 
 pub(super) struct JunkFactory {
     junk: Junk,
-    /// The endorsers, with the version of the roles, the epoch and the draw that they were chosen
-    /// for.
-    endorsers: Option<((u64, Epoch, u64), Endorsers)>,
+    endorsers: BTreeMap<BuildId, Endorsers>,
+    /// The version of the roles, the epoch and the draw that those were chosen for.
+    chosen_for: (u64, Epoch, u64),
 }
 
 impl JunkFactory {
     pub fn new(junk: Junk) -> Self {
-        Self { junk, endorsers: None }
+        Self { junk, endorsers: BTreeMap::new(), chosen_for: Default::default() }
     }
 
     /// How many reports each candidate holds.
     pub fn reports(&self) -> usize {
-        self.endorsers.as_ref().map_or(1, |(_, endorsers)| endorsers.len().max(1))
+        self.endorsers.values().next().map_or(1, |endorsers| endorsers.len().max(1))
     }
 
-    pub fn endorsers(&mut self, cx: &Context) -> &Endorsers {
+    pub fn endorsers(&mut self, cx: &Context, build: BuildId) -> &Endorsers {
         let chain = cx.chain();
         let version = (cx.state.env.roles_version(), chain.committee().epoch(), chain.draws());
-        self.endorsers.take_if(|(chosen_for, _)| *chosen_for != version);
-        let choose = || match self.junk.kind {
-            JunkKind::Solo => (version, Endorsers::alone(cx)),
+        if std::mem::replace(&mut self.chosen_for, version) != version {
+            self.endorsers.clear();
+        }
+        self.endorsers.entry(build).or_insert_with(|| match self.junk.kind {
+            JunkKind::Solo => Endorsers::alone(cx),
             // Members check seals last, so a forger can claim the best-ranked witnesses.
-            JunkKind::Forged => (version, Endorsers::impersonated(cx)),
-            _ => (version, Endorsers::best(cx)),
-        };
-        &self.endorsers.get_or_insert_with(choose).1
+            JunkKind::Forged => Endorsers::impersonated(cx, build),
+            _ => Endorsers::best(cx, build),
+        })
     }
 
     pub fn candidate(&mut self, cx: &mut Context) -> Option<Candidate> {
         let (signature, input) = self.claim(cx)?;
-        Some(self.endorsers(cx).endorse(cx.chain(), signature, input))
+        Some(self.endorsers(cx, signature.build).endorse(cx.chain(), signature, input))
     }
 
     fn claim(&self, cx: &mut Context) -> Option<(Signature, Bytes)> {
@@ -102,7 +105,9 @@ impl JunkFactory {
             let one = aggregators.into_iter().choose(&mut cx.state.rng).into_iter().collect();
             cx.send(one, Message::Intake(intake::Message::Handoff { signature, input }));
         } else {
-            let one = intake::witnesses(chain, me).take(WITNESSES).choose(&mut cx.state.rng);
+            let one = intake::witnesses(chain, me, signature.build)
+                .take(WITNESSES)
+                .choose(&mut cx.state.rng);
             let check = intake::Message::Check { signature, input };
             cx.send(one.into_iter().collect(), Message::Intake(check));
         }

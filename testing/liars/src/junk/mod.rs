@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use cordon_control_block::{Counter, Junk, JunkKind};
 use cordon_host::intake::Message::{Adopted, Busy, Candidate as Submit, Check, Offer, Report};
 use cordon_host::{Action, Input, Job, Message};
-use cordon_ledger::{Candidate, HostId, Seal, Signature, Time};
+use cordon_ledger::{BuildId, Candidate, HostId, Seal, Signature, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -118,7 +118,7 @@ impl Behaviour for Flood {
     fn filter_input(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
         let (from, message) = match input {
             Input::Replayed { job: Job::Other(job), bugs } => {
-                self.split.on_replayed(cx, self.factory.endorsers(cx), job, bugs);
+                self.split.on_replayed(cx, &mut self.factory, job, bugs);
                 return None;
             }
             Input::Message { from, message: Message::Intake(message) } => (from, message),
@@ -148,7 +148,7 @@ impl Behaviour for Flood {
         if self.due.is_none_or(|due| cx.now < due) {
             return;
         }
-        self.factory.endorsers(cx);
+        self.factory.endorsers(cx, BuildId(0));
         let reports = if self.junk.kind == JunkKind::Split { 1 } else { self.factory.reports() };
         for _ in 0..CANDIDATES_PER_STEP {
             if self.burst > 0 {

@@ -11,7 +11,7 @@ use cordon_ledger::{BugId, BuildId, Signature};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use crate::forge::Endorsers;
+use super::candidates::JunkFactory;
 use crate::{Context, Sample};
 
 pub(super) struct Split {
@@ -38,13 +38,14 @@ impl Split {
     pub fn on_replayed(
         &mut self,
         cx: &mut Context,
-        endorsers: &Endorsers,
+        factory: &mut JunkFactory,
         job: u64,
         bugs: Option<Vec<BugId>>,
     ) {
         let Some((build, input)) = self.replaying.remove(&job) else { return };
         let Some(&bug) = bugs.iter().flatten().next() else { return };
-        let candidate = endorsers.endorse(cx.chain(), Signature { build, bug }, input);
+        let candidate =
+            factory.endorsers(cx, build).endorse(cx.chain(), Signature { build, bug }, input);
         cx.state.env.count(Counter::JunkOffered, candidate.reports.len() as u64);
         // Telling one member makes all the others ask for the proof. Telling half of them makes the
         // most even split.

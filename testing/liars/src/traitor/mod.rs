@@ -75,10 +75,10 @@ impl Traitor {
         if chain.committee().seat_of(cx.me()).is_none_or(|seat| seat.0 % 2 == 1) {
             return;
         }
-        let Some((_, input)) = cx.state.env.sample(chain, Sample::Harmless, 0) else { return };
+        let Some((build, input)) = cx.state.env.sample(chain, Sample::Harmless, 0) else { return };
         let endorsers =
-            Some(Endorsers::best(cx)).filter(|g| g.len() == chain.committee().weak_quorum());
-        let endorsers = endorsers.unwrap_or_else(|| Endorsers::impersonated(cx));
+            Some(Endorsers::best(cx, build)).filter(|g| g.len() == chain.committee().weak_quorum());
+        let endorsers = endorsers.unwrap_or_else(|| Endorsers::impersonated(cx, build));
         for entry in entries.iter().filter(|entry| self.votes.invented(entry)) {
             let Some(signature) = entry.signature() else { continue };
             let proof = Proof::Candidate(endorsers.endorse(chain, signature, input.clone()));

@@ -64,7 +64,8 @@ impl Straddle {
         self.exploits.retain(|&bug, _| bug + BUGS_SEARCHED >= self.unspent.start);
         (self.round, self.proposed) = Default::default();
         if let Some((signature, input)) = self.exploit(cx, self.unspent.start) {
-            let candidate = Endorsers::witnesses(cx).endorse(chain, signature, input);
+            let candidate =
+                Endorsers::witnesses(cx, signature.build).endorse(chain, signature, input);
             let few = self.few(cx, None);
             cx.lie(few, Message::Intake(intake::Message::Candidate(candidate)));
         }
@@ -88,8 +89,11 @@ impl Straddle {
         for (signature, input) in self.exploits.values() {
             let entry = Entry::Signature(*signature);
             if entries.contains(&entry) {
-                let candidate =
-                    Endorsers::witnesses(cx).endorse(cx.chain(), *signature, input.clone());
+                let candidate = Endorsers::witnesses(cx, signature.build).endorse(
+                    cx.chain(),
+                    *signature,
+                    input.clone(),
+                );
                 let proof = committee::Message::Proof(entry, Proof::Candidate(candidate));
                 cx.send(vec![asker], Message::Committee(proof));
             }

@@ -67,7 +67,8 @@ fn a_certificate_includes_the_earlier_ones_after_a_host_has_left() -> Verdict {
     let control = |_: &World| Command::Observe { service: "toy".into(), only: false };
     let bystander = |world: &World| Command::Leave(world.ordinary()[12]);
     let witness = |world: &World| {
-        let mut witnesses = cordon_host::intake::witnesses(world.chain(), detector(world));
+        let mut witnesses =
+            cordon_host::intake::witnesses(world.chain(), detector(world), BuildId(0));
         Command::Leave(witnesses.next().unwrap())
     };
     [control, bystander, witness].into_par_iter().enumerate().try_for_each(|(nth, command)| {

@@ -28,7 +28,7 @@ mod seeds;
 mod small_fleets;
 mod starved_cores;
 
-use cordon_ledger::{Height, HostId, Time};
+use cordon_ledger::{BuildId, Height, HostId, Time};
 use cordon_sim::{Broken, Plan, Tactics, Verdict, World, ms};
 
 const PATIENCE: Time = Time::from_secs(30);

@@ -58,7 +58,7 @@ pub(crate) struct Claim {
 impl Claim {
     /// A build that is only stored is not even unpacked.
     pub fn may_run(&self, is_member: bool) -> bool {
-        is_member || self.is_detected || self.need > Some(Need::Seat)
+        is_member || self.is_detected || self.need > Some(Need::Reserve)
     }
 }
 

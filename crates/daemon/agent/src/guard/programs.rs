@@ -458,7 +458,7 @@ mod tests {
         builds.iter().for_each(|it| assert!(programs.load(&it.1, None, false).unwrap()));
         let (warming, all) = (Warming::new(&Config::default()), programs.all());
         assert!(warming.next_chore(&all).is_none(), "an ordinary host catches up first");
-        let needs = Arc::new([("toy".into(), cordon_host::Need::Seat)].into());
+        let needs = Arc::new([("toy".into(), cordon_host::Need::Reserve)].into());
         warming.set_duties(Duties { needs, has_been_ready: true, ..Duties::default() });
         while let Some(chore) = warming.next_chore(&all) {
             warming.run(chore).unwrap();

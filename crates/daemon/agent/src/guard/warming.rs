@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use cordon_host::Need;
 use cordon_ledger::Digest;
-use cordon_replay::{Error, Keep, Sandbox};
+use cordon_replay::{Error, Keep, Kept, Sandbox};
 use cordon_sandbox::Program;
 
 use crate::files::config::Config;
@@ -144,6 +144,8 @@ impl Warming {
             {
                 Some((at, Work::Measure(level)))
             }
+            // A sandbox that has never started has nothing to give up, and that needs no thread and no turn.
+            Kept { level: None, cost: None, .. } if level == Keep::Nothing => None,
             kept => (kept.level != Some(level)).then_some((at, Work::Keep(level))),
         });
         let scrub = || {

@@ -33,9 +33,9 @@ pub enum Job {
 /// Why a host holds a service's builds, from the least pressing reason to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
-    /// It has a seat, or could be given one.
-    Seat,
-    /// It is among the service's witnesses.
+    /// It only stores them, for a seat that it has or could be given, or in case the warm witnesses are silent.
+    Reserve,
+    /// It is among the service's warm witnesses.
     Witness,
     /// Its own servers or callers use the service.
     Own,

@@ -25,8 +25,8 @@ fn busy_with_junk(chain: &Chain) -> (Host, Time) {
     let (me, epoch) = (chain.committee().members()[0].host, chain.committee().epoch());
     let (mut host, mut now) = (start(chain.clone(), me, epoch), Time::ZERO);
     (0..3).for_each(|_| answer_a_call(&mut host, &mut now, chain.height(), 1));
-    let liar = witnesses(chain, me).next().unwrap();
-    let reporters = [liar, witnesses(chain, liar).nth(100).unwrap()];
+    let liar = witnesses(chain, me, BuildId(0)).next().unwrap();
+    let reporters = [liar, witnesses(chain, liar, BuildId(0)).nth(100).unwrap()];
     assert!(replays(&mut host, now, liar, 1, reporters));
     assert!(!replays(&mut host, now, liar, 2, reporters));
     (host, now)
@@ -34,8 +34,8 @@ fn busy_with_junk(chain: &Chain) -> (Host, Time) {
 
 /// A submitter and its first witness.
 fn honest_pair(chain: &Chain) -> [HostId; 2] {
-    let submitter = witnesses(chain, HostId(0)).nth(7).unwrap();
-    [submitter, witnesses(chain, submitter).next().unwrap()]
+    let submitter = witnesses(chain, HostId(0), BuildId(0)).nth(7).unwrap();
+    [submitter, witnesses(chain, submitter, BuildId(0)).next().unwrap()]
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cordon_host::intake::{aggregators, witnesses};
 use cordon_host::transfer::Message as Transfer;
 use cordon_host::{Action, CHUNK_BYTES, Host, Input, Message, Need, Protocol, Recovery, Setup};
 use cordon_ledger::*;
@@ -181,4 +182,55 @@ fn a_live_build_is_given_up_an_hour_after_its_last_need_and_its_head_is_fetched_
     assert!(!after(2, Input::Used("s007".into())).0);
     assert!(!after(50, Input::Unused("s007".into())).0);
     assert_eq!(after(20, Input::Tick), (true, true));
+}
+
+fn is_warm(chain: &Chain, host: HostId) -> bool {
+    chain.witnesses_of(BuildId(0)).is_warm(chain.fleet(), host)
+}
+
+#[test]
+fn a_large_datacenter_keeps_few_witnesses_warm_and_those_are_asked_first() {
+    let small = genesis(1500, HOUR);
+    assert!(small.fleet().hosts().all(|it| is_warm(&small, it)));
+    let chain = genesis(8000, HOUR);
+    let (warm, cold): (Vec<_>, Vec<_>) = chain.fleet().hosts().partition(|&it| is_warm(&chain, it));
+    assert!((12 * 112..12 * 144).contains(&warm.len()), "{}", warm.len());
+    for detector in chain.fleet().hosts().step_by(97) {
+        let mut asked = Vec::from_iter(witnesses(&chain, detector, BuildId(0)).take(64));
+        asked.extend(aggregators(&chain, detector, signature(detector.0 as u16)));
+        let is_near = |it| chain.fleet().datacenter_of(it) == chain.fleet().datacenter_of(detector);
+        assert!(asked.len() == 69 && asked.iter().all(|&it| is_near(it) && is_warm(&chain, it)));
+    }
+    let need = |me| {
+        let setup = Setup { identity: key("identity", me, 0), ..crate::setup(me, Epoch(0)) };
+        let mut host = Host::new(Time::ZERO, setup, Recovery::new(chain.clone())).unwrap();
+        host.step(Time::ZERO, Input::Tick, &mut Vec::new());
+        host.needs()["toy"]
+    };
+    let ordinary =
+        |hosts: &[HostId]| *hosts.iter().find(|&&it| !chain.committee().has(it)).unwrap();
+    assert_eq!([ordinary(&warm), ordinary(&cold)].map(need), [Need::Witness, Need::Reserve]);
+}
+
+/// The first two count only on warm witnesses, since a cold one may be slow.
+#[test]
+fn warm_witnesses_suffice_after_a_loss_and_the_others_do_if_all_of_those_are_silent() {
+    let chain = genesis(3600, HOUR);
+    let is_ordinary = |it: &HostId| !chain.committee().has(*it);
+    let detector =
+        chain.fleet().hosts().filter(is_ordinary).find(|&it| !is_warm(&chain, it)).unwrap();
+    let is_next_door = |host| chain.fleet().datacenter_of(host) == Some(1);
+    let answers: [&dyn Fn(HostId) -> bool; 3] = [
+        &|it| is_warm(&chain, it) && !lies(&chain, it, 10),
+        &|it| is_warm(&chain, it) && !is_next_door(it),
+        &|it| !is_warm(&chain, it),
+    ];
+    for (which, answers) in answers.into_iter().enumerate() {
+        let mut world =
+            World::start(&chain, |it| it == detector || !is_ordinary(&it) || answers(it));
+        world.detect(detector, input(1, 1, 1000));
+        let took = world.wait_until_confirmed(1, ms(3000));
+        println!("loss {which}: {took:?}");
+        assert!(took <= ms(1000), "loss {which}: {took:?}");
+    }
 }

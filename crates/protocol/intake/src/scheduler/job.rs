@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cordon_ledger::{BackedCandidate, Candidate, Context, HostId, Signature};
 
-use crate::assign::{aggregators, witnesses_for};
+use crate::assign::{aggregators, witnesses};
 use crate::config::{LARGE_INPUT_BYTES, NEAR_WITNESSES, TRUSTED_PLACE};
 
 pub(crate) struct ReplayJob {
@@ -82,7 +82,7 @@ impl Task {
     /// The origin of a task that `sender` has asked for.
     pub fn origin(&self, cx: Context, sender: HostId) -> Origin {
         let is_assigned = match self {
-            Self::Check { signature, .. } => witnesses_for(cx.chain, sender, signature.build)
+            Self::Check { signature, .. } => witnesses(cx.chain, sender, signature.build)
                 .take(NEAR_WITNESSES)
                 .any(|host| host == cx.me),
             Self::Restoration { .. } => false,
@@ -105,8 +105,7 @@ fn has_assigned_reporters(cx: Context, sender: HostId, candidate: &Candidate) ->
     if cx.chain.outgoing().has(sender) || cx.chain.committee().has(sender) {
         return true;
     }
-    let list =
-        [sender].into_iter().chain(witnesses_for(cx.chain, sender, candidate.signature.build));
+    let list = [sender].into_iter().chain(witnesses(cx.chain, sender, candidate.signature.build));
     let list = Vec::from_iter(list.take(NEAR_WITNESSES));
     let place = |host| list.iter().position(|&other| other == host).unwrap_or(NEAR_WITNESSES);
     candidate.reporters().map(place).sum::<usize>() < TRUSTED_PLACE * candidate.reports.len()

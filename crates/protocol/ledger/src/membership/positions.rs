@@ -30,6 +30,17 @@ impl Fleet {
         HostId(first + position + low)
     }
 
+    /// The hosts of a datacenter that are `wanted`, in the order of their positions. That is also asked about founders who
+    /// have left, so that a host which is not wanted costs no search.
+    pub(crate) fn select_in(&self, datacenter: u8, wanted: impl Fn(HostId) -> bool) -> Vec<HostId> {
+        let (founders, departed) = (self.roster.range(datacenter), self.departed_in(datacenter));
+        let ids = founders.map(HostId).chain(self.joined_in(datacenter).iter().copied());
+        let mut hosts = Vec::new();
+        ids.filter(|&it| wanted(it) && departed.binary_search(&it).is_err())
+            .for_each(|it| hosts.push(it));
+        hosts
+    }
+
     /// A host's datacenter and its position there.
     pub fn place(&self, host: HostId) -> Option<(u8, u32)> {
         let datacenter = self.datacenter_of(host)?;

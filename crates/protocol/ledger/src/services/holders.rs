@@ -1,16 +1,19 @@
-//! Which hosts hold a service's builds for the fleet's sake, whether or not they run it.
+//! Which hosts hold a service's builds for the fleet's sake, whether or not they run it, and which keep them running.
 //!
 //! A host that can be seated holds every build, as it keeps the whole log. Each service also has a share of all hosts
 //! as its *witnesses*, chosen by a hash of its name. That share is the whole fleet, unless its builds are together
 //! over a budget and it has many hosts. `journal/decisions/holding-builds.md` gives the reasons.
+//!
+//! An outbreak needs only a few witnesses, next to its detector. So in a large datacenter only those with the lowest hashes
+//! are *warm*: they keep the sandbox running, and are asked first. See `journal/decisions/warm-sandboxes.md`.
 
 use crate::committees::draw::rank;
-use crate::limits::{WITNESSED_BYTES, WITNESSES_MIN, WITNESSES_PER_REPORT};
-use crate::{BuildId, Chain, Digest, HostId};
+use crate::limits::{WARM_WITNESSES, WITNESSED_BYTES, WITNESSES_MIN, WITNESSES_PER_REPORT};
+use crate::{BuildId, Chain, Digest, Fleet, HostId};
 
 /// The part of the fleet that witnesses for each service, in units of 2^-64. When it changes a little, few hosts gain
 /// or lose a service.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WitnessShare(u64);
 
 /// The hosts that witness for one service.
@@ -21,24 +24,43 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    pub const EVERY_HOST: Self = Self { share: WitnessShare(u64::MAX), seed: Digest([0; 32]) };
-
     pub fn are_every_host(self) -> bool {
-        self.share == Self::EVERY_HOST.share
+        self.share == WitnessShare::ALL
     }
 
     pub fn include(self, host: HostId) -> bool {
         rank(self.seed, host.0.into()) <= self.share.0
     }
+
+    pub fn is_warm(self, fleet: &Fleet, host: HostId) -> bool {
+        fleet.datacenter_of(host).is_some_and(|it| self.warm(fleet, it).include(host))
+    }
+
+    /// The warm witnesses of a datacenter, in the order of their ids.
+    pub fn warm_in(self, fleet: &Fleet, datacenter: u8) -> Vec<HostId> {
+        let warm = self.warm(fleet, datacenter);
+        fleet.select_in(datacenter, |host| warm.include(host))
+    }
+
+    /// A threshold, unlike a count, lets hosts join and leave without moving the others' sandboxes.
+    fn warm(self, fleet: &Fleet, datacenter: u8) -> Self {
+        let share = WitnessShare::part(WARM_WITNESSES, fleet.positions(datacenter).into());
+        Self { share: self.share.min(share), ..self }
+    }
 }
 
 impl WitnessShare {
+    const ALL: Self = Self(u64::MAX);
+
+    fn part(some: u64, all: u64) -> Self {
+        ((u128::from(some) << 64) / u128::from(all.max(1))).try_into().map_or(Self::ALL, Self)
+    }
+
     /// The share where builds take this many `bytes` together, and a candidate needs this many `reports`.
     pub fn new((budget_mb, bytes): (Option<u32>, u64), reports: usize, hosts: usize) -> Self {
-        let part = |some: u64, all: u64| (u128::from(some) << 64) / u128::from(all.max(1));
         let needed = WITNESSES_MIN + WITNESSES_PER_REPORT * reports as u64;
         let budget = budget_mb.map_or(WITNESSED_BYTES, |it| u64::from(it) << 20);
-        Self(part(budget, bytes).max(part(needed, hosts as u64)).try_into().unwrap_or(u64::MAX))
+        Self::part(budget, bytes).max(Self::part(needed, hosts as u64))
     }
 
     pub fn fraction(self) -> f64 {
@@ -46,9 +68,6 @@ impl WitnessShare {
     }
 
     pub fn of(self, chain: &Chain, service: &str) -> Witnesses {
-        if self == Witnesses::EVERY_HOST.share {
-            return Witnesses::EVERY_HOST;
-        }
         Witnesses {
             share: self,
             seed: Digest::of("cordon holders", &(chain.fleet().id(), service)),
@@ -66,8 +85,10 @@ impl Chain {
 
     /// The witnesses of the build's service.
     pub fn witnesses_of(&self, build: BuildId) -> Witnesses {
-        let build = self.services().build(build);
-        build.map_or(Witnesses::EVERY_HOST, |it| self.witness_share().of(self, &it.module.name))
+        match self.services().build(build) {
+            Some(build) => self.witness_share().of(self, &build.module.name),
+            None => WitnessShare::ALL.of(self, ""),
+        }
     }
 
     /// A nominee has only seconds to accept its seat, which is too little to fetch a large fleet's builds.

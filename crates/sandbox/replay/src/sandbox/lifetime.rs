@@ -4,7 +4,7 @@
 //! sandboxes tells each what to [keep](Sandbox::keep) ready beyond that.
 
 use std::io;
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
@@ -91,10 +91,17 @@ impl Sandbox {
         Ok(self.0.time_idleness(&mut state).inspect_err(|_| state.snapshot = None)?)
     }
 
-    /// Unpacks the files and makes the namespaces, unless they are there.
+    /// Unpacks the files and makes the namespaces, unless they are there. A replay that waits for this raises it too.
     pub fn prepare(&self) -> Result<(), Error> {
-        let unpacked = cache::unpack(&self.0.bundle, &self.0.cache, Check::Listing)?;
-        Ok(self.0.jail.namespaces(&unpacked).map(drop)?)
+        let (shared, state) = (&self.0, self.0.state_between_starts());
+        if state.snapshot.is_some() {
+            return Ok(());
+        }
+        let prepare = || {
+            let unpacked = cache::unpack(&shared.bundle, &shared.cache, Check::Listing)?;
+            Ok(shared.jail.namespaces(&unpacked).map(drop)?)
+        };
+        shared.as_starter(state, prepare).1
     }
 
     /// Gives a program that was started at a low priority that of the calling thread, so that it wakes promptly.
@@ -163,26 +170,42 @@ impl Shared {
         Ok(snapshot)
     }
 
-    fn running_snapshot(&self) -> Result<Arc<Snapshot>, Error> {
+    /// Waits for any other thread's start, which then has at least the caller's priority.
+    fn state_between_starts(&self) -> MutexGuard<'_, State> {
         let mut state = self.state();
         while let Some(starter) = state.starter {
             lend_priority(starter);
             let woken = self.changed.wait_timeout(state, LEND_EVERY);
             state = woken.unwrap_or_else(PoisonError::into_inner).0;
         }
+        state
+    }
+
+    /// Does a step of a start, without the lock.
+    fn as_starter<T>(
+        &self,
+        mut state: MutexGuard<State>,
+        step: impl FnOnce() -> T,
+    ) -> (MutexGuard<'_, State>, T) {
+        state.starter = Some(rustix::thread::gettid());
+        drop(state);
+        let outcome = step();
+        let mut state = self.state();
+        state.starter = None;
+        self.changed.notify_all();
+        (state, outcome)
+    }
+
+    fn running_snapshot(&self) -> Result<Arc<Snapshot>, Error> {
+        let state = self.state_between_starts();
         if let Some(snapshot) = &state.snapshot {
             return Ok(snapshot.clone());
         }
         if state.dropped {
             return Err(io::Error::from(io::ErrorKind::Interrupted).into());
         }
-        state.starter = Some(rustix::thread::gettid());
-        drop(state);
         // Names would slow start-up, whose faults are all tolerated.
-        let started = self.start(&[], self.learning, None);
-        let mut state = self.state();
-        state.starter = None;
-        self.changed.notify_all();
+        let (mut state, started) = self.as_starter(state, || self.start(&[], self.learning, None));
         let snapshot = Arc::new(started?);
         if !state.names.is_empty() {
             snapshot.arm(&state.names)?;
@@ -231,14 +254,15 @@ impl Shared {
 /// Raises a thread, and the program that it is starting, to the caller's priority, if the system permits that.
 fn lend_priority(starter: Pid) {
     let Ok(niceness) = getpriority_process(None) else { return };
-    let is_lower = |task| getpriority_process(Some(task)).is_ok_and(|it| it > niceness);
-    if is_lower(starter) {
-        _ = setpriority_process(Some(starter), niceness);
-    }
+    let is_no_higher = |&task: &Pid| getpriority_process(Some(task)).is_ok_and(|it| it >= niceness);
     let children = std::fs::read_to_string(format!("/proc/self/task/{starter}/children"));
-    // The newest child is the last, and each leads the process group of its sandbox.
-    let newest = children.ok().and_then(|it| it.split_whitespace().last()?.parse().ok());
-    if let Some(child) = newest.filter(|&it| Pid::from_raw(it).is_some_and(is_lower)) {
-        set_group_niceness(child, niceness);
+    // The newest child is the last. It makes the namespaces, or comes to lead the process group of the sandbox.
+    let newest =
+        children.ok().and_then(|it| Pid::from_raw(it.split_whitespace().last()?.parse().ok()?));
+    for task in [starter].into_iter().chain(newest).filter(is_no_higher) {
+        _ = setpriority_process(Some(task), niceness);
+        if task != starter {
+            set_group_niceness(task.as_raw_pid(), niceness);
+        }
     }
 }

@@ -75,3 +75,39 @@ fn a_start_from_a_whole_copy_waits_for_no_lock_and_writes_nothing() {
     other.keep(cordon_replay::Keep::Program).unwrap();
     assert_eq!(dates(), before);
 }
+
+#[test]
+fn a_replay_raises_the_thread_that_is_still_unpacking_its_sandbox() {
+    use rustix::process::{getpriority_process, setpriority_process};
+    let server = Running::shaped("epoll");
+    server.sandbox.start().unwrap();
+    let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
+    fs::remove_file(copy.join("hash")).unwrap();
+    let writer = fs::File::open(copy.join("writing")).unwrap();
+    writer.lock().unwrap();
+    let cold = cordon_replay::Sandbox::new(server.sandbox.bundle().clone(), server.cache.path());
+    let (usual, (tell, told)) = (getpriority_process(None).unwrap(), std::sync::mpsc::channel());
+    let comes_true = |condition: &dyn Fn() -> bool| {
+        let began = std::time::Instant::now();
+        while !condition() && began.elapsed().as_secs() < 30 {
+            std::thread::yield_now();
+        }
+        condition()
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            setpriority_process(None, 19).unwrap();
+            // Where no priority may rise, an agent lowers none.
+            let may_rise = setpriority_process(None, usual).is_ok();
+            setpriority_process(None, 19).unwrap();
+            tell.send((rustix::thread::gettid(), if may_rise { usual } else { 19 })).unwrap();
+            cold.prepare().unwrap();
+        });
+        let (unpacker, expected) = told.recv().unwrap();
+        let has_begun = comes_true(&|| cold.kept().is_running);
+        threads.spawn(|| cold.start().unwrap());
+        let has_risen = comes_true(&|| getpriority_process(Some(unpacker)) == Ok(expected));
+        writer.unlock().unwrap();
+        assert!(has_begun && has_risen);
+    });
+}

@@ -75,7 +75,7 @@ impl Wanted {
             _ if self.proposed.is_some() => Some(Turn::Proposed),
             Some(Need::Own) => Some(if self.has_head { Turn::Own } else { Turn::OwnHead }),
             Some(Need::Witness) => Some(Turn::Witness),
-            Some(Need::Seat) => Some(Turn::Other),
+            Some(Need::Reserve) => Some(Turn::Other),
             None if self.is_asked_for => Some(Turn::Other),
             None => (!self.has_head).then_some(Turn::Head),
         }

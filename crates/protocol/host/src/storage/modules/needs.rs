@@ -40,10 +40,10 @@ impl Needs {
             return false;
         }
         let (share, holds_all) = (cx.chain.witness_share(), cx.chain.holds_every_build(cx.me));
-        let need = |name: &str| match self.used.contains(name) {
-            true => Some(Need::Own),
-            false if share.of(cx.chain, name).include(cx.me) => Some(Need::Witness),
-            false => holds_all.then_some(Need::Seat),
+        let need = |name: &str| match share.of(cx.chain, name) {
+            _ if self.used.contains(name) => Some(Need::Own),
+            witnesses if witnesses.is_warm(cx.chain.fleet(), cx.me) => Some(Need::Witness),
+            witnesses => (holds_all || witnesses.include(cx.me)).then_some(Need::Reserve),
         };
         let needed = cx.chain.services().iter().filter_map(|it| Some((it.0.into(), need(it.0)?)));
         self.by_service = Arc::new(needed.collect());

@@ -20,7 +20,7 @@ fn after_handover(backlog: u16) -> (Time, usize) {
     let detector =
         chain.committee().hosts().max_by_key(|it| world.hosts[it].status().submitting).unwrap();
     let chain = world.hosts[&detector].chain().clone();
-    world.cut_off.extend(witnesses(&chain, detector).take(8));
+    world.cut_off.extend(witnesses(&chain, detector, BuildId(0)).take(8));
     world.cut_off.extend(aggregators(&chain, detector, signature(1)));
     world.detect(detector, input(1, 1, 1000));
     (world.wait_until_confirmed(1, ms(1500)), world.candidate_bytes)

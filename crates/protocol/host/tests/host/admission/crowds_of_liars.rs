@@ -11,7 +11,8 @@ fn after_corroborated_junk(senders: usize) -> World {
     let mut world = World::start(&chain, |host| !lies(host));
     let is_sender = |host: HostId| !host.0.is_multiple_of(3);
     for liar in chain.fleet().hosts().filter(|&host| lies(host) && is_sender(host)).take(senders) {
-        let accomplices = witnesses(&chain, liar).filter(|&it| lies(it) && !is_sender(it));
+        let accomplices =
+            witnesses(&chain, liar, BuildId(0)).filter(|&it| lies(it) && !is_sender(it));
         let reporters = accomplices.take(10).chain([liar]).collect();
         let message = candidate(&chain, 1, input(0, 100, 1000), reporters);
         let claim = claim(&chain, liar, 1000, true);

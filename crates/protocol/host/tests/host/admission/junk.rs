@@ -7,7 +7,7 @@ fn behind_real_bugs(bugs: u16) -> Time {
     let chain = genesis(600, HOUR);
     let liar = ordinary(&chain).last().unwrap();
     let mut world = World::start(&chain, |host| host != liar);
-    let reporters = Vec::from_iter(witnesses(&chain, liar).take(10).chain([liar]));
+    let reporters = Vec::from_iter(witnesses(&chain, liar, BuildId(0)).take(10).chain([liar]));
     for bug in 2..2 + bugs {
         let message = candidate(&chain, bug, input(bug, 35, 1000), reporters.clone());
         chain.committee().hosts().for_each(|to| world.send(liar, to, Time::ZERO, message.clone()));
@@ -34,7 +34,8 @@ fn after_junk(senders: usize) -> World {
     // A lie bans its reporters as senders, so the senders report nothing but their own candidates.
     let is_sender = |host: HostId| host.0.is_multiple_of(4);
     for liar in chain.fleet().hosts().filter(|&host| lies(host) && is_sender(host)).take(senders) {
-        let accomplices = witnesses(&chain, liar).filter(|&it| lies(it) && !is_sender(it));
+        let accomplices =
+            witnesses(&chain, liar, BuildId(0)).filter(|&it| lies(it) && !is_sender(it));
         let reporters = accomplices.take(10).chain([liar]).collect();
         let message = candidate(&chain, 2 + liar.0 as u16, input(0, 35, 1000), reporters);
         chain.committee().hosts().for_each(|to| world.send(liar, to, Time::ZERO, message.clone()));
@@ -64,7 +65,7 @@ fn large_false_candidates_that_take_seconds_to_replay_do_not_delay_a_small_one()
     let liars = Vec::from_iter(ordinary(&chain).skip(500).take(8));
     let mut world = World::start(&chain, |host| !liars.contains(&host));
     for (bug, &liar) in (2..).zip(&liars) {
-        let reporters = witnesses(&chain, liar).take(10).chain([liar]).collect();
+        let reporters = witnesses(&chain, liar, BuildId(0)).take(10).chain([liar]).collect();
         let message = candidate(&chain, bug, input(0, 2000, 1 << 20), reporters);
         chain.committee().hosts().for_each(|to| world.send(liar, to, Time::ZERO, message.clone()));
     }
@@ -80,7 +81,7 @@ fn junk_on_which_members_abstain_is_charged_to_its_senders() {
     let liars = Vec::from_iter(ordinary(&chain).skip(500).take(20));
     let mut world = World::start(&chain, |host| !liars.contains(&host));
     for (nth, &liar) in (0..800).zip(liars.iter().cycle()) {
-        let reporters = witnesses(&chain, liar).take(10).chain([liar]).collect();
+        let reporters = witnesses(&chain, liar, BuildId(0)).take(10).chain([liar]).collect();
         let message = candidate(&chain, 2 + nth, input(ABSTAINS, 250, 1000), reporters);
         let at = ms(5) * nth.into();
         chain.committee().hosts().for_each(|to| world.send(liar, to, at, message.clone()));
@@ -102,7 +103,8 @@ fn a_slow_stream_of_junk_does_not_hold_up_detectors_whose_witnesses_are_silent()
     let is_sender = |host: HostId| host.0.is_multiple_of(4);
     let senders = chain.fleet().hosts().filter(|&host| lies(host) && is_sender(host));
     for (nth, liar) in (0..30).zip(senders) {
-        let accomplices = witnesses(&chain, liar).skip(20).filter(|&it| lies(it) && !is_sender(it));
+        let accomplices =
+            witnesses(&chain, liar, BuildId(0)).skip(20).filter(|&it| lies(it) && !is_sender(it));
         let reporters = accomplices.take(10).chain([liar]).collect();
         let message = candidate(&chain, 2 + nth, input(0, 35, 1000), reporters);
         let at = ms(100) * nth.into();

@@ -3,7 +3,7 @@
 use cordon_host::Message::Intake;
 use cordon_host::intake::Message::{Check, Report};
 use cordon_host::intake::{aggregators, witnesses};
-use cordon_ledger::{Digest, Statement, Time};
+use cordon_ledger::{BuildId, Digest, Statement, Time};
 
 use crate::known_bugs::world::*;
 
@@ -12,7 +12,7 @@ fn with_late_reports(replay_ms: u16, delays_ms: &'static [u64]) -> Time {
     let chain = genesis(600, HOUR);
     let detector = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
     let mut liars = aggregators(&chain, detector, signature(1));
-    liars.extend(witnesses(&chain, detector).take(34));
+    liars.extend(witnesses(&chain, detector, BuildId(0)).take(34));
     let mut world = World::start(&chain, |host| !liars.contains(&host));
     let (fleet, mut delays_ms) = (chain.fleet().id(), delays_ms.iter());
     world.liars = Some(Box::new(move |world, liar, from, message| {

@@ -18,7 +18,7 @@ fn with_silent_witnesses(hosts: u32, silent: usize) -> Time {
     let chain = genesis(hosts, HOUR);
     let detector = ordinary(&chain).next().unwrap();
     let mut liars = aggregators(&chain, detector, signature(1));
-    liars.extend(witnesses(&chain, detector).take(silent));
+    liars.extend(witnesses(&chain, detector, BuildId(0)).take(silent));
     let mut world = World::start(&chain, |host| !liars.contains(&host));
     world.detect(detector, input(1, 1, 60_000));
     world.wait_until_confirmed(1, ms(3000))
@@ -71,7 +71,9 @@ fn eleven_detectors_need_no_other_witnesses() {
 fn a_lone_detector_finds_the_only_witnesses_at_the_end_of_its_list() {
     let chain = genesis(6000, HOUR);
     let detector = ordinary(&chain).next().unwrap();
-    let correct = Vec::from_iter(witnesses(&chain, detector).skip(5950).take(10).chain([detector]));
+    let correct = Vec::from_iter(
+        witnesses(&chain, detector, BuildId(0)).skip(5950).take(10).chain([detector]),
+    );
     let mut world =
         World::start(&chain, |host| chain.committee().has(host) || correct.contains(&host));
     world.detect(detector, input(1, 1, 60_000));
@@ -175,7 +177,7 @@ pub fn among_false_volunteers(percent: u64, bytes: usize) -> Time {
     let chain = genesis(2000, HOUR);
     let detector = ordinary(&chain).find(|&host| !lies(&chain, host, percent)).unwrap();
     let mut near = aggregators(&chain, detector, signature(1));
-    near.extend(witnesses(&chain, detector).take(64));
+    near.extend(witnesses(&chain, detector, BuildId(0)).take(64));
     let mut world = World::start(&chain, |it| !lies(&chain, it, percent) && !near.contains(&it));
     world.liars = Some(Box::new(|world, liar, from, message| match message {
         Intake(Offer(it)) => world.send(liar, from, Time::ZERO, Intake(Adopted(it))),
@@ -202,7 +204,7 @@ mod known_bugs {
         let chain = genesis(2000, HOUR);
         let detector = ordinary(&chain).find(|&host| !lies(&chain, host, 10)).unwrap();
         let mut near = aggregators(&chain, detector, signature(1));
-        near.extend(witnesses(&chain, detector).take(64));
+        near.extend(witnesses(&chain, detector, BuildId(0)).take(64));
         let is_silent = |host| are_others_silent && near.contains(&host);
         let mut world = World::start(&chain, |it| !lies(&chain, it, 10) && !is_silent(it));
         let has_seen = std::rc::Rc::new(std::cell::Cell::new(false));

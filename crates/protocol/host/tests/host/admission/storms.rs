@@ -28,7 +28,7 @@ fn slow_witnesses_do_not_send_a_whole_storm_to_the_members() {
 fn among_slow_hosts(wait: Time, silent: usize) -> (Time, usize) {
     let chain = genesis(3000, HOUR);
     let detector = ordinary(&chain).next().unwrap();
-    let silent = Vec::from_iter(witnesses(&chain, detector).take(silent));
+    let silent = Vec::from_iter(witnesses(&chain, detector, BuildId(0)).take(silent));
     let mut world = World::start(&chain, |host| !silent.contains(&host));
     world.relay_takes = wait / 2;
     world.detect(detector, input(1, 1, 1000));

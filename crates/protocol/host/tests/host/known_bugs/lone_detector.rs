@@ -1,7 +1,7 @@
 //! One host detects a bug, and nearly every other host of a large fleet is silent.
 
 use cordon_host::intake::{aggregators, witnesses};
-use cordon_ledger::Time;
+use cordon_ledger::{BuildId, Time};
 
 use super::world::*;
 use crate::admission::DEADLINE;
@@ -11,8 +11,9 @@ use crate::admission::silence::among_false_volunteers;
 fn with_correct_witnesses(count: usize) -> Time {
     let chain = genesis(8000, HOUR);
     let detector = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
-    let correct =
-        Vec::from_iter(witnesses(&chain, detector).skip(7000).take(count).chain([detector]));
+    let correct = Vec::from_iter(
+        witnesses(&chain, detector, BuildId(0)).skip(7000).take(count).chain([detector]),
+    );
     let mut world =
         World::start(&chain, |host| chain.committee().has(host) || correct.contains(&host));
     world.detect(detector, input(1, 1, 60_000));
@@ -33,7 +34,7 @@ fn with_silent_first_waves(replay_ms: u16) -> Time {
     let chain = genesis(1200, HOUR);
     let detector = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
     let mut silent = aggregators(&chain, detector, signature(1));
-    silent.extend(witnesses(&chain, detector).take(34));
+    silent.extend(witnesses(&chain, detector, BuildId(0)).take(34));
     let mut world = World::start(&chain, |host| !silent.contains(&host));
     world.detect(detector, input(1, replay_ms, 1000));
     world.wait_until_confirmed(1, ms(3000))
