@@ -70,6 +70,7 @@ The slowest host of 0.3.0 enforced after 178 to 371 ms in the steps of the first
 - A full disk during a stream, 31 seats, and the hour after which a live build is given up.
 - `check` gives the reason `over_budget` for any request to a service of several programs, which misleads. That was seen, and not changed.
 
-## One failure that is not fixed
+## A paused worker that went on counting
 
-`detector_with_useless_worker.py` failed once, while the Rust tests ran beside the cases: a server whose only worker was paused went on counting as a detector for two minutes. It passed the next 24 runs, 16 of them on four shared cores. Nobody changed the case or the rule. By reading, an agent starts its timer only at a sidecar's first sign of life, so a pause before that would never count. That is untested.
+`detector_with_useless_worker.py` failed once, while the Rust tests ran beside the cases: a server whose only worker was paused went on counting as a detector for two minutes. It passed the next 24 runs, 16 of them on four shared cores. An agent started its timer only at a sidecar's first sign of life, so a pause before that never counted.
+The case now also restarts an agent while its server is paused, which failed in the same way. The timer now starts with the connection.

@@ -1,6 +1,6 @@
 """A detector counts as protection although its only worker can detect nothing.
 
-Trigger: the worker is paused, or a shell has started it as another user.
+Trigger: the worker is paused, even before its agent has heard from it, or a shell has started it as another user.
 Control: the service is protected at first, and the second worker serves an attack.
 Expected failure: the server goes on counting as a detector.
 """
@@ -29,10 +29,14 @@ def detects(host):
 @fixed_bug("clients-65", "clients-68")
 def case():
     fleet, folder = names_fleet(MAIN.replace("\n    struct sockaddr_in", MASTER))
-    master = Server(fleet.hosts[0], folder, "always").process.pid
+    masters = [Server(fleet.hosts[it], folder, "always") for it in (0, 2)]
+    assert all(it.serves(TOWN) for it in masters)
     os.environ["BY_SHELL"] = "yes"
     assert Server(fleet.hosts[1], folder, "always").serves(TOWN)
     wait_for(lambda: fleet.query("status")["protected"])
-    os.kill(int(Path(f"/proc/{master}/task/{master}/children").read_text()), signal.SIGSTOP)
+    for master in (it.process.pid for it in masters):
+        os.kill(int(Path(f"/proc/{master}/task/{master}/children").read_text()), signal.SIGSTOP)
+    fleet.hosts[2].restart()
     expect(eventually(lambda: not detects(fleet.hosts[0])), "a server whose worker is paused is no detector")
     expect(eventually(lambda: not detects(fleet.hosts[1])), "nor is one whose worker can report nothing")
+    expect(eventually(lambda: not detects(fleet.hosts[2])), "nor is one that was paused before its agent started")

@@ -169,7 +169,8 @@ async fn read_from_sidecar(
     to_sidecar: mpsc::Sender<ToSidecar>,
 ) -> io::Result<()> {
     let (mut log, mut report) = (CountLog::default(), None::<Awaited>);
-    let (mut alive_until, repeats) = (None, Arc::new(Repeats::default()));
+    // A server that is paused already will give no first sign of life.
+    let (mut alive_until, repeats) = (Instant::now() + PAUSED_AFTER, Arc::new(Repeats::default()));
     loop {
         let next = read_length(&mut reader, FRAME_BYTES_MAX);
         let length = noting_pause(agent, id, alive_until, next).await?;
@@ -185,7 +186,7 @@ async fn read_from_sidecar(
             }
             ToAgent::Counts(counts) => {
                 if counts.is_empty() {
-                    alive_until = Some(Instant::now() + PAUSED_AFTER);
+                    alive_until = Instant::now() + PAUSED_AFTER;
                     set_paused(agent, id, false);
                 }
                 log.record(agent, (id, program), group, &counts);
@@ -231,16 +232,14 @@ fn note_time(server: &mut Server, message: &ToAgent) {
 async fn noting_pause<T>(
     agent: &Agent,
     id: u64,
-    alive_until: Option<Instant>,
+    alive_until: Instant,
     next: impl Future<Output = T>,
 ) -> T {
     let mut next = std::pin::pin!(next);
-    if let Some(until) = alive_until {
-        match timeout_at(until, &mut next).await {
-            Ok(outcome) => return outcome,
-            Err(_) => set_paused(agent, id, true),
-        }
+    if let Ok(outcome) = timeout_at(alive_until, &mut next).await {
+        return outcome;
     }
+    set_paused(agent, id, true);
     next.await
 }
 
