@@ -1187,3 +1187,10 @@ A second reader read these diffs, and did not run them.
 | c8e0a464 keeps a saved table provisional while its tolerated faults are those of a partial log | No test changed, and none was added. It only sets the flag, after the table is decided, so the file has the same names. A server that follows the file takes no revocation from it until the build's head has come |
 | a4df2350 moves `ready-without-module.patch` to `can_use_all` | As strict. It switches off the same branch, and applies |
 | fbbd8d07 counts attacks that ran on apart from those that were stopped | As strict: the same attacks breach the same promise, and the summary no longer calls the others stopped. **An attack that ran on is still no breach.** It is known only from the host's own counter, so one fault's late count can be given to the next attack |
+
+## Warm witnesses
+
+| Change | Verdict |
+|---|---|
+| A list of witnesses now depends on the service, so the tests and the liars name a build when they ask for one | As strict. They silence, or claim, the hosts that a submitter now asks first |
+| `detector_with_useless_worker.py` also restarts an agent while its server is paused | Stricter. The new part failed before the fix |
