@@ -30,7 +30,7 @@ def detects(host):
 def case():
     fleet, folder = names_fleet(MAIN.replace("\n    struct sockaddr_in", MASTER))
     masters = [Server(fleet.hosts[it], folder, "always") for it in (0, 2)]
-    assert all(it.serves(TOWN) for it in masters)
+    wait_for(lambda: detects(fleet.hosts[2]))
     os.environ["BY_SHELL"] = "yes"
     assert Server(fleet.hosts[1], folder, "always").serves(TOWN)
     wait_for(lambda: fleet.query("status")["protected"])
