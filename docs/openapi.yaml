@@ -291,6 +291,7 @@ components:
         rotation_stalled: { type: boolean, description: "Whether the committee is serving beyond its term, because a draw could not fill the next one's seats" }
         archivists: { $ref: "#/components/schemas/Hosts", description: Well-known hosts that keep the whole log. So does every eligible host }
         whole_log: { type: boolean, description: Whether this host has every block from the first }
+        warming: { type: boolean, description: Whether this host still has sandboxes to start or stop in the background. It protects its servers meanwhile }
         services: { type: array, items: { type: string } }
         servers:
           description: The servers that `cordon run` has started on this host, each with all its workers

@@ -17,6 +17,8 @@ use crate::words;
 /// The first time that a host enforced a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrival {
+    /// The wall clock at the end of that turn of its engine, in microseconds.
+    pub enforced_us: u64,
     /// The packet that brought the signature. It is `None` for a member that completed the
     /// certificate with its own seal.
     pub packet: Option<Packet>,
@@ -80,22 +82,22 @@ impl Arrivals {
 
     /// Records an arrival. Only the first is kept, even if the host has restarted since.
     pub fn set(&self, host: u32, column: usize, arrival: Arrival) {
-        let Some([is_set, received, read, core_wait]) = self.cell(host, column) else { return };
-        if is_set.load(SeqCst) == 0 {
+        let Some([enforced, received, read, core_wait]) = self.cell(host, column) else { return };
+        if enforced.load(SeqCst) == 0 {
             received.store(arrival.packet.map_or(UNKNOWN, |packet| packet.received_us), SeqCst);
             read.store(arrival.packet.map_or(UNKNOWN, |packet| packet.read_us), SeqCst);
             core_wait.store(arrival.core_wait_us.unwrap_or(UNKNOWN), SeqCst);
-            is_set.store(1, SeqCst);
+            enforced.store(arrival.enforced_us, SeqCst);
         }
     }
 
     pub fn get(&self, host: u32, column: usize) -> Option<Arrival> {
-        let [is_set, received, read, core_wait] = self.cell(host, column)?;
-        (is_set.load(SeqCst) != 0).then_some(())?;
+        let [enforced, received, read, core_wait] = self.cell(host, column)?;
+        let enforced_us = Some(enforced.load(SeqCst)).filter(|&it| it != 0)?;
         let known = |word: &AtomicU64| Some(word.load(SeqCst)).filter(|&value| value != UNKNOWN);
         let times = known(received).zip(known(read));
         let packet = times.map(|(received_us, read_us)| Packet { received_us, read_us });
-        Some(Arrival { packet, core_wait_us: known(core_wait) })
+        Some(Arrival { enforced_us, packet, core_wait_us: known(core_wait) })
     }
 
     fn keys(&self) -> Option<&[AtomicU64]> {
@@ -130,9 +132,9 @@ mod tests {
         let [mail, web] = ["mail", "web"].map(|service| host.column(service, &[1]).unwrap());
 
         let packet = Some(Packet { received_us: 5, read_us: 6 });
-        let first = Arrival { packet, core_wait_us: None };
+        let first = Arrival { enforced_us: 7, packet, core_wait_us: None };
         host.set(11, mail, first);
-        host.set(11, mail, Arrival { packet: None, core_wait_us: Some(1) });
+        host.set(11, mail, Arrival { enforced_us: 9, packet: None, core_wait_us: Some(1) });
         assert_eq!(lab.get(11, mail), Some(first));
         for (host, column) in [(11, web), (10, mail), (9, mail), (12, mail)] {
             assert_eq!(lab.get(host, column), None);

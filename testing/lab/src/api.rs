@@ -48,6 +48,8 @@ pub struct Status {
     pub nominees: Vec<HostId>,
     pub leaders: Option<Vec<HostId>>,
     pub ready_at_us: Option<i64>,
+    #[serde(default)]
+    pub warming: bool,
     /// The running servers that have reached this agent.
     #[serde(default)]
     pub servers: Vec<Server>,

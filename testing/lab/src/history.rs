@@ -149,6 +149,12 @@ pub enum Record {
         height: u64,
     },
     Delivery(Delivery),
+    /// When hosts that were slow to answer the last sweep had enforced an outbreak, from their shared memory. The
+    /// tables of times use this, and the checker does not.
+    Unread {
+        outbreak: u32,
+        enforced: Vec<(HostId, Micros)>,
+    },
     /// At `t`, the host's real server had every signature that the host enforced, the outbreak's included.
     Armed {
         outbreak: u32,
@@ -223,7 +229,7 @@ pub enum Record {
         other: u64,
     },
     LostServer(LostServer),
-    /// The run went on without this place, which had failed or gone silent. Its hosts count for nothing.
+    /// The run stopped waiting for this place, which had failed or fallen far behind. That excuses none of its hosts.
     LeftOut {
         place: u32,
         why: String,

@@ -92,6 +92,8 @@ pub struct Outbreak {
     pub installed: usize,
     /// Healthy hosts that took over two seconds to enforce it, or never did.
     pub late: usize,
+    /// How many of those each machine had.
+    pub late_by_place: BTreeMap<u32, usize>,
     pub confirm_ms: Option<f64>,
     pub immunity_ms: Spread,
     /// Until every healthy host enforced it, and any real server on one was armed.
@@ -120,7 +122,7 @@ pub struct Outbreak {
     pub faults: BTreeMap<String, u32>,
     pub stages_ms: BTreeMap<String, f64>,
     pub probed_ms: Option<f64>,
-    /// Every late host and at least the three slowest healthy ones, the slowest first.
+    /// Up to fifty late hosts, and at least the three slowest healthy ones, the slowest first.
     pub slowest: Vec<SlowHost>,
     /// Time to immunity at each hundredth of the healthy hosts, for the report's plot.
     #[serde(skip)]

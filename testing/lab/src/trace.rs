@@ -78,7 +78,9 @@ impl Trace {
     /// actions.
     pub fn write(&self) {
         let Notes { me, table, unwritten, .. } = &mut *self.0.lock();
-        unwritten.drain(..).for_each(|(column, arrival)| table.set(*me, column, arrival));
+        for (column, arrival) in unwritten.drain(..) {
+            table.set(*me, column, Arrival { enforced_us: wall_us() as u64, ..arrival });
+        }
     }
 }
 
@@ -121,8 +123,10 @@ impl Traced {
         let notes = &mut *self.trace.0.lock();
         let build = self.host().chain().services().build(signature.build)?;
         let column = notes.table.column(&build.module.name, &signature.bug)?;
-        let arrival =
-            Arrival { packet, core_wait_us: notes.schedstat.as_ref().and_then(core_wait_us) };
+        // The block of a signature that is enforced already is no arrival.
+        notes.table.get(notes.me, column).is_none().then_some(())?;
+        let core_wait_us = notes.schedstat.as_ref().and_then(core_wait_us);
+        let arrival = Arrival { enforced_us: 0, packet, core_wait_us };
         notes.unwritten.push((column, arrival));
         Some(())
     }

@@ -243,6 +243,7 @@ fn a_large_run_that_loses_a_machine_still_writes_its_result_and_exits_with_2() {
     let result = common::json(&dir.path().join("out0/result.json"));
     assert!(result["losses"][0].as_str().unwrap().contains("place 11"), "{result}");
     assert_eq!(result["outbreaks"][0]["installed"], 22);
+    assert_eq!(result["outbreaks"][0]["late_by_place"]["11"], 2);
 }
 
 #[test]

@@ -8,10 +8,9 @@ mod text;
 
 use std::collections::BTreeMap;
 
-use cordon_control_block::wan;
 use serde::Serialize;
 
-use crate::checker::Outbreak;
+use crate::checker::{Finished, IMMUNE_WITHIN, Outbreak};
 use crate::facts::Facts;
 use crate::history::{Micros, Run};
 use crate::outcome::{self, Outcome, SlowHost, millis, rank};
@@ -19,6 +18,9 @@ use cores::Cores;
 pub use cores::Load;
 use limit::Limit;
 pub use text::Table;
+
+/// A machine is robbed in an outbreak if its hypervisor takes more than this, from the start until it has finished.
+const ROBBED_PERCENT: f64 = 100.0 / 3.0;
 
 #[derive(Serialize)]
 pub struct Breakdown {
@@ -47,6 +49,25 @@ pub struct Timed {
     /// What all cores did until 90% of the hosts enforced it.
     pub load: Option<Load>,
     last: Option<Last>,
+    /// The machines that were robbed or left out, or had a late host.
+    slow_machines: BTreeMap<u32, SlowMachine>,
+    /// How many healthy hosts have a time only from their shared memory.
+    unread: usize,
+}
+
+#[derive(Serialize)]
+struct SlowMachine {
+    /// When its last healthy host finished.
+    ms: Option<f64>,
+    late_hosts: usize,
+    stolen_percent: Option<f64>,
+    is_left_out: bool,
+}
+
+impl SlowMachine {
+    fn is_robbed(&self) -> bool {
+        self.stolen_percent.is_some_and(|it| it > ROBBED_PERCENT)
+    }
 }
 
 /// Times count from the start of the outbreak.
@@ -70,6 +91,8 @@ pub enum Phase {
     NineTenthsOfHosts,
     NearlyAllHosts,
     LastHost,
+    LastHostNotLeftOut,
+    LastHostNotRobbed,
     HalfOfServers,
     NineTenthsOfServers,
     LastServer,
@@ -116,7 +139,29 @@ impl Timed {
         core_count: u32,
     ) -> Self {
         use Phase::*;
-        let (limit, finished) = (Limit::new(facts, outbreak, core_count), outbreak.finished(facts));
+        let limit = Limit::new(facts, outbreak, core_count);
+        let (finished, unread) = with_unread(facts, outbreak);
+        let at = |ms: Option<f64>| ms.map_or(facts.end, |ms| outbreak.start + (ms * 1e3) as Micros);
+        // The hosts are in order of finishing, so each machine keeps its last.
+        let (mut machines, mut late) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+        for it in &finished {
+            machines.insert(facts.place_of(it.host), it.done);
+            let is_late = it.enforced.is_none_or(|us| us > IMMUNE_WITHIN);
+            *late.entry(facts.place_of(it.host)).or_default() += usize::from(is_late);
+        }
+        let describe = |(&place, done): (&u32, &Option<Micros>)| {
+            let (ms, is_left_out) = (done.map(millis), facts.left_out.contains(&place));
+            let stolen_percent = cores.of(place, outbreak.start, at(ms)).map(|it| it.stolen());
+            let it = SlowMachine { ms, late_hosts: late[&place], stolen_percent, is_left_out };
+            let is_slow = is_left_out || it.is_robbed() || it.late_hosts > 0;
+            (is_slow && facts.run.machines > 1).then_some((place, it))
+        };
+        let slow_machines = BTreeMap::from_iter(machines.iter().filter_map(describe));
+        let without = |is_omitted: fn(&SlowMachine) -> bool| {
+            let machine = |it: &Finished| slow_machines.get(&facts.place_of(it.host));
+            let others = finished.iter().filter(|it| !machine(it).is_some_and(is_omitted));
+            Vec::from_iter(others.map(|it| it.enforced))
+        };
         let mut phases = BTreeMap::new();
         let mut add = |phase, ms, limit_ms| _ = phases.insert(phase, Reached { ms, limit_ms });
         let first = result.confirm_ms;
@@ -144,20 +189,21 @@ impl Timed {
             &[(HalfOfServers, 50), (NineTenthsOfServers, 90), (LastServer, 100)],
             finished.iter().filter(|it| it.has_server).map(|it| it.done).collect(),
         );
-        let place_of = |host| wan::part_of(host, facts.run.hosts, facts.run.machines);
-        // The hosts are in order of finishing, so each machine keeps its last.
-        let machines: BTreeMap<_, _> =
-            finished.iter().map(|it| (place_of(it.host), it.done)).collect();
+        if !facts.left_out.is_empty() {
+            add_shares(&[(LastHostNotLeftOut, 100)], without(|it| it.is_left_out));
+        }
+        if machines.len() > 1 {
+            add_shares(&[(LastHostNotRobbed, 100)], without(|it| it.is_left_out || it.is_robbed()));
+        }
         let shares = [(HalfOfMachines, 50), (NineTenthsOfMachines, 90), (All, 100)];
         add_shares(
             &shares[if machines.len() > 1 { 0 } else { 2 }..],
             machines.into_values().collect(),
         );
 
-        let at = |ms: Option<f64>| ms.map_or(facts.end, |ms| outbreak.start + (ms * 1e3) as Micros);
         let most = phases.get(&NineTenthsOfHosts).and_then(|it| it.ms);
         let last = finished.last().map(|it| {
-            let load = cores.of(place_of(it.host), at(first), at(it.done.map(millis)));
+            let load = cores.of(facts.place_of(it.host), at(first), at(it.done.map(millis)));
             let armed_ms = it.done.filter(|_| it.has_server).map(millis);
             Last::new(outbreak.explain(facts, it.host, it.enforced), armed_ms, load, first)
         });
@@ -170,6 +216,8 @@ impl Timed {
             phases,
             limit,
             last,
+            slow_machines,
+            unread,
         }
     }
 
@@ -177,6 +225,19 @@ impl Timed {
     pub fn ms(&self, phase: Phase) -> Option<f64> {
         Some(self.phases.get(&phase)?.ms.unwrap_or(f64::INFINITY))
     }
+}
+
+/// The healthy hosts in the order in which they finished, and how many of them have their time from their shared memory.
+fn with_unread(facts: &Facts, outbreak: &Outbreak) -> (Vec<Finished>, usize) {
+    let (mut finished, mut unread) = (outbreak.finished(facts), 0);
+    for it in finished.iter_mut().filter(|it| it.enforced.is_none()) {
+        it.enforced =
+            facts.unread.get(&(outbreak.id, it.host)).map(|at| (at - outbreak.start).max(0));
+        it.done = it.enforced.filter(|_| !it.has_server);
+        unread += usize::from(it.enforced.is_some());
+    }
+    finished.sort_by_key(|it| it.done.unwrap_or(Micros::MAX));
+    (finished, unread)
 }
 
 impl Last {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use super::limit::{HOST_MS, sorted};
-use super::{Breakdown, Last, Load, Phase, Timed};
+use super::{Breakdown, Last, Load, Phase, SlowMachine, Timed};
 use crate::history::{CORE_USES, Run};
 
 /// Further outbreaks are only in `time.json`.
@@ -31,6 +31,8 @@ impl Phase {
             Self::NineTenthsOfHosts => "90% of the hosts",
             Self::NearlyAllHosts => "99% of the hosts",
             Self::LastHost => "The last host",
+            Self::LastHostNotLeftOut => "... without machines that were left out",
+            Self::LastHostNotRobbed => "... without robbed or left-out machines",
             Self::HalfOfServers => "Half of the servers are armed",
             Self::NineTenthsOfServers => "90% of the servers",
             Self::LastServer => "The last server",
@@ -43,10 +45,12 @@ impl Phase {
 
 impl Breakdown {
     pub fn tables(&self) -> Vec<Table> {
-        match self.outbreaks.is_empty() {
-            true => Vec::new(),
-            false => vec![self.phases(), self.each_outbreak(), self.loads(), self.last_hosts()],
+        if self.outbreaks.is_empty() {
+            return Vec::new();
         }
+        let slow = Some(self.slow_machines()).filter(|it| !it.rows.is_empty());
+        let tables = [self.phases(), self.each_outbreak(), self.loads(), self.last_hosts()];
+        tables.into_iter().chain(slow).collect()
     }
 
     /// The slowest outbreaks, in the order in which they began.
@@ -80,7 +84,7 @@ impl Breakdown {
                 "as the faulting request was sent to a real server, or an agent was handed a captured input"
             }
         };
-        let note = format!(
+        let mut note = format!(
             "Milliseconds, from a clock that started {start}. A machine finishes with its last healthy host. \
              The limit is the median outbreak's, and adds up three things. The detector, the witnesses and the \
              members replay the input in turn, at the {} ms that the lab measured in a warm sandbox. It travels to \
@@ -90,6 +94,12 @@ impl Breakdown {
             cell(self.median(|it| it.limit.network_ms.last().copied())),
             cell(self.median(|it| Some(it.limit.hosts_ms))),
         );
+        if let Some(unread @ 1..) = self.outbreaks.iter().map(|it| it.unread).max() {
+            note += &format!(
+                " Up to {unread} hosts did not answer the lab in time. They have their times here from their shared \
+                 memory, and none in result.json."
+            );
+        }
         let headings = words(["Phase", "Median outbreak", "Worst", "Limit"]);
         Table {
             title: "Where the time went",
@@ -198,6 +208,47 @@ impl Breakdown {
         }
         let rows = self.slowest().into_iter().filter_map(row).collect();
         Table { title: "Why the last were last", note, headings, rows }
+    }
+
+    fn slow_machines(&self) -> Table {
+        let mut machines = BTreeMap::<u32, Vec<&SlowMachine>>::new();
+        for (&place, it) in self.outbreaks.iter().flat_map(|it| &it.slow_machines) {
+            machines.entry(place).or_default().push(it);
+        }
+        let worst = |all: &[&SlowMachine]| {
+            sorted(all.iter().map(|it| it.ms.unwrap_or(f64::INFINITY))).pop()
+        };
+        let mut machines = Vec::from_iter(machines);
+        machines.sort_by_key(|(_, all)| Reverse(worst(all).map(f64::to_bits)));
+        let row = |(place, all): &(u32, Vec<&SlowMachine>)| {
+            vec![
+                place.to_string(),
+                cell(worst(all)),
+                all.iter().map(|it| it.late_hosts).max().unwrap_or(0).to_string(),
+                all.iter().filter(|it| it.is_robbed()).count().to_string(),
+                cell(sorted(all.iter().filter_map(|it| it.stolen_percent)).pop()),
+                if all[0].is_left_out { "yes" } else { "no" }.into(),
+            ]
+        };
+        let headings = words([
+            "Machine",
+            "Last host, at worst",
+            "Most late hosts",
+            "Outbreaks in which it was robbed",
+            "Most % stolen",
+            "Left out",
+        ]);
+        let robbed = |it: &Timed| it.slow_machines.values().filter(|it| it.is_robbed()).count();
+        let note = format!(
+            "Machines that had a late host, were left out or were robbed: {}. One is robbed if its hypervisor takes \
+             over a third of its time, from the start of an outbreak until its last host. Robbed machines in the \
+             median outbreak: {:.0} of {}.",
+            machines.len(),
+            self.median(|it| Some(robbed(it) as f64)).unwrap_or_default(),
+            self.run.machines,
+        );
+        let rows = machines.iter().take(ROWS_MAX).map(row).collect();
+        Table { title: "The slow machines", note, headings, rows }
     }
 }
 

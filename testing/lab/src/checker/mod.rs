@@ -16,7 +16,7 @@ use crate::facts::Facts;
 use crate::history::{FaultKind, HostId, Record};
 use crate::outcome::{Outcome, Promise, Servers};
 pub use catch_up::CATCH_UP_WITHIN;
-pub use outbreaks::{IMMUNE_WITHIN, Outbreak, SLOWEST_LISTED};
+pub use outbreaks::{Finished, IMMUNE_WITHIN, LATE_LISTED_MAX, Outbreak, SLOWEST_LISTED};
 use verdict::Verdict;
 
 pub fn check(facts: &Facts) -> Outcome {

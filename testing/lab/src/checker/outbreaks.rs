@@ -3,8 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_control_block::wan;
-
 use super::verdict::Verdict;
 use crate::facts::{Event, Facts, Span};
 use crate::history::{Call, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND, WantedId};
@@ -14,8 +12,9 @@ const CONFIRM_WITHIN: Micros = SECOND;
 pub const IMMUNE_WITHIN: Micros = 2 * SECOND;
 /// A server may have to connect again, if its agent has just restarted.
 pub const ARMED_WITHIN: Micros = SECOND;
-/// The result describes this many of each outbreak's slowest hosts, and all that were late.
+/// The result describes this many of each outbreak's slowest hosts, and up to [`LATE_LISTED_MAX`] that were late.
 pub const SLOWEST_LISTED: usize = 3;
+pub const LATE_LISTED_MAX: usize = 50;
 
 /// An outbreak of which at least one input was handed to a correct host.
 pub struct Outbreak<'a> {
@@ -153,7 +152,12 @@ impl<'a> Outbreak<'a> {
         let (healthy, times): (Vec<_>, Vec<_>) =
             self.at_healthy_hosts(facts, Event::Enforced, covered).into_iter().unzip();
         let late = times.iter().filter(|took| took.is_none_or(|us| us > IMMUNE_WITHIN)).count();
-        let slowest = healthy.iter().zip(&times).rev().take(late.max(SLOWEST_LISTED));
+        let mut late_by_place = BTreeMap::new();
+        for &host in healthy.iter().rev().take(late) {
+            *late_by_place.entry(facts.place_of(host)).or_default() += 1;
+        }
+        let listed = late.clamp(SLOWEST_LISTED, LATE_LISTED_MAX);
+        let slowest = healthy.iter().zip(&times).rev().take(listed);
         let worst = times.last().copied().unwrap_or(Some(0));
         let confirm_end = self.start + confirm.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
         let faulty_members = facts.faults.most_faulty_members(self.start, confirm_end);
@@ -196,6 +200,7 @@ impl<'a> Outbreak<'a> {
             healthy: times.len(),
             installed,
             late,
+            late_by_place,
             confirm_ms: confirm.map(millis),
             immunity_ms: Spread::of(&times),
             protected_ms: finished.last().map_or(Some(0), |it| it.done).map(millis),
@@ -282,7 +287,7 @@ impl<'a> Outbreak<'a> {
         let since_start = |at: Micros| millis(at - self.start);
         SlowHost {
             host,
-            place: wan::part_of(host, facts.run.hosts, facts.run.machines),
+            place: facts.place_of(host),
             immunity_ms: took.map(millis),
             received_ms: delivery.and_then(|it| it.received).map(since_start),
             read_ms: delivery.and_then(|it| it.read).map(since_start),

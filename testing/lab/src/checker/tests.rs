@@ -274,6 +274,31 @@ fn the_breakdown_has_each_phase_its_limit_and_the_cause_of_the_last() {
     assert_eq!(load, [29.4, 50.0, 20.6]);
     assert_eq!(outbreak["last"]["host"], 5);
     assert_eq!(outbreak["last"]["because"], "its machine's time was stolen");
+    assert_eq!(phase("last_host_not_robbed")[0], 130.0);
+    assert_eq!(outbreak["slow_machines"]["1"]["stolen_percent"], 66.7);
+}
+
+#[test]
+fn a_machine_that_was_left_out_is_named_and_its_hosts_are_late() {
+    let mut history = TestHistory::new();
+    history.0.retain(|line| !matches!(&line.record, Record::Reading(it) if it.host >= 6));
+    history.edit(|record| {
+        if let Record::Run(run) = record {
+            run.machines = 2;
+        }
+    });
+    assert!(Facts::new(&mut history.0).is_err(), "the second machine has not finished");
+    history.at(9000, Record::LeftOut { place: 1, why: "it is slow".into() });
+    history
+        .at(9000, Record::Unread { outbreak: 0, enforced: vec![(6, 1500 * MS), (7, 4000 * MS)] });
+    let outcome = history.breaks(LATE);
+    assert_eq!(outcome.outbreaks[0].late_by_place, [(1, 2)].into());
+    let breakdown = Breakdown::new(&Facts::new(&mut history.0).unwrap(), &outcome);
+    assert!(breakdown.to_string().contains("Up to 2 hosts did not answer"), "{breakdown}");
+    let outbreak = &serde_json::json!(breakdown)["outbreaks"][0];
+    let phases = ["last_host", "last_host_not_left_out"].map(|it| &outbreak["phases"][it]["ms"]);
+    assert_eq!(phases, [3000.0, 130.0]);
+    assert_eq!(outbreak["slow_machines"]["1"]["late_hosts"], 1);
 }
 
 #[test]

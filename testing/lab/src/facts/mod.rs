@@ -32,11 +32,14 @@ pub struct Facts<'a> {
     pub armed: HashMap<(u32, HostId), Option<Micros>>,
     /// The same for when an attacked detector's report, and then its recording, reached the agent.
     pub reports: HashMap<(u32, HostId), [Micros; 2]>,
+    /// The machines that the run stopped waiting for.
+    pub left_out: BTreeSet<u32>,
+    /// By outbreak and host: see [`Record::Unread`].
+    pub unread: HashMap<(u32, HostId), Micros>,
 }
 
 impl<'a> Facts<'a> {
-    /// Fails if a machine's history is missing, because hosts that nobody watched can be counted
-    /// neither as healthy nor as late.
+    /// Fails if a machine's history is missing, unless the run left that machine out or lost it to a fault.
     pub fn new(lines: &'a mut [Line]) -> Result<Self> {
         lines.sort_by_key(|line| line.t);
         let lines = &*lines;
@@ -44,11 +47,16 @@ impl<'a> Facts<'a> {
         let (mut milestones, mut checks) = (HashMap::<_, Vec<_>>::new(), Vec::new());
         let (mut deliveries, mut armed, mut reports) =
             (HashMap::new(), HashMap::new(), HashMap::new());
+        let (mut left_out, mut unread) = (BTreeSet::new(), HashMap::new());
         for line in lines {
             match &line.record {
                 Record::Run(first) => run = Some(first),
                 Record::Began {} => began = Some(line.t),
                 Record::Finished {} => drop(finished.insert(line.place)),
+                &Record::LeftOut { place, .. } => _ = left_out.insert(place),
+                Record::Unread { outbreak, enforced } => {
+                    unread.extend(enforced.iter().map(|&(host, at)| ((*outbreak, host), at)));
+                }
                 Record::Milestone { host, index, stage } => {
                     milestones.entry(*index).or_default().push((*host, stage.as_str(), line.t));
                 }
@@ -72,6 +80,7 @@ impl<'a> Facts<'a> {
             let host = cordon_control_block::wan::hosts_of(*place, run.hosts, run.machines).start;
             faults.during(host, end, end).any(|span| span.kind == FaultKind::Outside)
         };
+        finished.extend(&left_out);
         let missing: Vec<_> =
             (0..run.machines).filter(|place| !finished.contains(place) && !lost(place)).collect();
         ensure!(missing.is_empty(), "the history of places {missing:?} is missing or cut short");
@@ -88,7 +97,13 @@ impl<'a> Facts<'a> {
             deliveries,
             armed,
             reports,
+            left_out,
+            unread,
         })
+    }
+
+    pub fn place_of(&self, host: HostId) -> u32 {
+        cordon_control_block::wan::part_of(host, self.run.hosts, self.run.machines)
     }
 
     /// `at` as seconds since the scenario began.

@@ -11,7 +11,7 @@ pub mod servers;
 mod slow_cores;
 mod up_down;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, OpenOptions};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
@@ -21,8 +21,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use cordon_control_block::{Arrivals, ControlBlock};
 use cordon_ledger::Roster;
+use futures_util::{StreamExt, stream};
 
-use crate::api::Api;
+use crate::api::{Api, Status};
 use crate::history::HostId;
 use crate::inputs::Built;
 use crate::scenario::Scenario;
@@ -32,6 +33,10 @@ pub use up_down::{Up, down, up};
 
 /// Starting fails when no host has become ready for this long.
 const BOOT_PATIENCE: Duration = Duration::from_secs(240);
+const SETTLE_WITHIN: Duration = Duration::from_secs(60);
+/// A crowded host takes a while to answer, so asking one at a time would be most of a start.
+const ASKED_AT_ONCE: usize = 16;
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Marks a folder as the lab's, so that it never clears one of the user's.
 const MARKER: &str = ".cordon-lab";
@@ -120,24 +125,47 @@ impl Fleet {
         for hosts in [members, others] {
             crate::blocking(|| self.start(&hosts, |_| Ok(()))).await?;
         }
-        for host in self.layout.local() {
-            self.await_ready(host).await?;
+        match self.await_hosts(BOOT_PATIENCE, |status| status.ready).await? {
+            Some(host) => bail!("host {host} never got ready; {}", self.last_log_line(host)),
+            None => Ok(()),
         }
-        Ok(())
     }
 
-    async fn await_ready(&self, host: HostId) -> Result<()> {
-        let since = Instant::now();
-        while self.api.status(host).await.is_none_or(|status| !status.ready) {
-            if let Some((dead, how)) = self.processes.reap().first() {
+    /// Waits until no host is still starting sandboxes in the background. Returns whether that happened in time.
+    pub async fn settle(&self) -> Result<bool> {
+        let settled = self.await_hosts(SETTLE_WITHIN, |status| !status.warming);
+        match tokio::time::timeout(SETTLE_WITHIN, settled).await {
+            Ok(busy) => Ok(busy?.is_none()),
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// Waits until each host has once shown a status that `is_wanted`. If none has for as long as `patience`, it
+    /// returns one that has not.
+    async fn await_hosts(
+        &self,
+        patience: Duration,
+        is_wanted: fn(&Status) -> bool,
+    ) -> Result<Option<HostId>> {
+        let ask = async |host| {
+            while !self.api.status(host).await.as_ref().is_some_and(is_wanted) {
+                tokio::time::sleep(ASK_EVERY).await;
+            }
+            host
+        };
+        let mut waiting = BTreeSet::from_iter(self.layout.local());
+        let mut answers =
+            stream::iter(self.layout.local()).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let mut since = Instant::now();
+        while !waiting.is_empty() && since.elapsed() < patience {
+            if let Ok(Some(host)) = tokio::time::timeout(4 * ASK_EVERY, answers.next()).await {
+                waiting.remove(&host);
+                since = Instant::now();
+            } else if let Some((dead, how)) = self.processes.reap().first() {
                 bail!("host {dead} ended as it started ({how}); {}", self.last_log_line(*dead));
             }
-            if since.elapsed() > BOOT_PATIENCE {
-                bail!("host {host} never got ready; {}", self.last_log_line(host));
-            }
-            tokio::time::sleep(Duration::from_millis(25)).await;
         }
-        Ok(())
+        Ok(waiting.pop_first())
     }
 
     /// For each socket of a running host, how many datagrams the kernel has dropped because it was full.

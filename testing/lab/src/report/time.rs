@@ -22,7 +22,7 @@ const LEFT: f64 = 270.0;
 const WIDTH: f64 = 610.0;
 
 pub fn sections(breakdown: &Breakdown) -> Markup {
-    let figures = [phases(breakdown), None, Some(cores(breakdown)), None];
+    let figures = [phases(breakdown), None, Some(cores(breakdown)), None, None];
     html! {
         @for (table, figure) in breakdown.tables().iter().zip(figures) {
             section { h2 { (table.title) } p { (table.note) } (figure.unwrap_or_default()) (rows(table)) }

@@ -12,6 +12,9 @@ pub fn micros(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX / 2)
 }
 
+/// Two clocks drift apart by at most one part in this many.
+const DRIFT_ONE_IN: i64 = 5_000;
+
 /// Every setting so far. Clocks drift, and the lab reads a host's times minutes after they were
 /// taken, so each time is converted by the setting that was in force when it was taken.
 pub struct Clock(RwLock<Vec<Setting>>);
@@ -78,6 +81,14 @@ impl ClockSample {
         let error = (heard_wall_us - asked_wall_us).abs() / 2;
         Self { offset: answer - (asked_wall_us + error), error }
     }
+
+    /// A link that is congested for seconds gives only poor samples. An `earlier` one of this `age` then stands, with
+    /// the most that the clocks can have drifted added to its error, unless this one shows that a clock has jumped.
+    pub fn or_earlier(self, earlier: Self, age: Micros) -> Self {
+        let error = earlier.error + age.abs() / DRIFT_ONE_IN;
+        let is_inside = (self.offset - earlier.offset).abs() + error <= self.error;
+        if is_inside { Self { error, ..earlier } } else { self }
+    }
 }
 
 #[cfg(test)]
@@ -90,6 +101,18 @@ mod tests {
         clock.adjust(wall_us(), -5);
         clock.adjust(wall_us(), -7);
         assert_eq!(clock.at(earlier), earlier - 5);
+    }
+
+    #[test]
+    fn a_congested_link_does_not_spoil_the_clock_and_a_jump_still_sets_it() {
+        let earlier = ClockSample { offset: 100, error: 50 };
+        let then = |offset, error| {
+            let sample = ClockSample { offset, error }.or_earlier(earlier, 3_000_000);
+            (sample.offset, sample.error)
+        };
+        assert_eq!(then(400_000, 500_000), (100, 650));
+        assert_eq!(then(120, 60), (120, 60));
+        assert_eq!(then(7_000_000, 500_000), (7_000_000, 500_000));
     }
 
     #[test]

@@ -26,6 +26,10 @@ const TICK: Micros = 5_000;
 const SILENT_MAX: Micros = 90 * SECOND;
 /// A run goes on without a machine that has failed, if it keeps this many for each that it loses.
 const MACHINES_PER_FAILURE: usize = 10;
+/// Once only that few are missing from a stage, they get as long again as the others took, and at least this.
+const GRACE_MIN: Micros = 30 * SECOND;
+/// A run with that many machines writes its result this long after the scenario, whoever is still reading its hosts.
+const FINISH_WITHIN: Micros = 180 * SECOND;
 /// A backlog hands out at most this many entries before it waits for them.
 const WAVE_MAX: u32 = 250;
 const WAVE_PATIENCE: Micros = 60 * SECOND;
@@ -38,7 +42,7 @@ pub struct Coordinator {
     /// This copy runs a little ahead of the machine's own, because events are announced early.
     state: RunState,
     lost: BTreeSet<u32>,
-    /// Those of the lost that have failed. They never come back.
+    /// Those of the lost that have failed or fallen behind. The run does not wait for them again.
     left_out: BTreeSet<u32>,
     detected: BTreeSet<u32>,
     /// The run's time at which the scenario's clock read zero. A backlog moves it forward.
@@ -88,11 +92,11 @@ impl Coordinator {
         self.await_ordering().await?;
         self.progress.say("reading every host's log");
         self.announce(RunEvent::Finish);
-        let machines = machine.fleet.layout.machines();
-        while !(0..machines).all(|p| {
-            self.lost.contains(&p) || machine.link.recorder.observations().finished.contains(&p)
-        }) {
-            self.wait_until(machine.now() + TICK, |_| false).await?;
+        let is_large = machine.fleet.layout.machines() as usize >= MACHINES_PER_FAILURE;
+        let within = if is_large { FINISH_WITHIN } else { Micros::MAX };
+        let has_finished = |place| machine.link.recorder.observations().finished.contains(&place);
+        for place in self.await_machines("finish", within, has_finished).await? {
+            self.leave_out(place, "it did not finish in time".into());
         }
         // The last readings may have revealed more confirmed signatures.
         self.await_ordering().await?;
@@ -100,6 +104,41 @@ impl Coordinator {
         self.audit().await?;
         self.progress.say("checking the history");
         Ok(self.left_out.into_iter().collect())
+    }
+
+    /// Waits `within` this time for every machine to reach a `stage`, and returns those that did not. It leaves out the
+    /// last few if they take much longer than the rest.
+    async fn await_machines(
+        &mut self,
+        stage: &str,
+        within: Micros,
+        has_reached: impl Fn(u32) -> bool,
+    ) -> Result<Vec<u32>> {
+        let machine = self.machine.clone();
+        let (began, mut shown, mut grace_ends) = (machine.now(), machine.now(), Micros::MAX);
+        loop {
+            let (now, all) = (machine.now(), 0..machine.fleet.layout.machines());
+            let missing =
+                Vec::from_iter(all.filter(|&it| !self.lost.contains(&it) && !has_reached(it)));
+            if missing.is_empty() || now - began > within {
+                return Ok(missing);
+            } else if self.can_do_without(missing.len()) {
+                grace_ends = grace_ends.min(now + GRACE_MIN.max(now - began));
+                for &place in missing.iter().filter(|_| now > grace_ends) {
+                    self.leave_out(place, format!("it took too long to {stage}"));
+                }
+            }
+            if now - shown > 10 * SECOND {
+                shown = now;
+                machine.say(&format!("waiting for {} to {stage}", places(&missing)));
+            }
+            self.wait_until(now + TICK, |_| false).await?;
+        }
+    }
+
+    fn can_do_without(&self, more: usize) -> bool {
+        (self.left_out.len() + more) * MACHINES_PER_FAILURE
+            <= self.machine.fleet.layout.machines() as usize
     }
 
     /// Waits until these outbreaks, and every detection that was accepted, are in the log.
@@ -158,48 +197,20 @@ impl Coordinator {
             loss: scenario.loss,
         }));
         machine.record(Record::Wanted { signatures: machine.plan.wanted.clone() });
-        let absent = || -> Vec<_> {
-            let peers = machine.link.peers.lock();
-            (1..peers.len()).filter(|&place| peers[place].heard.is_none()).collect()
-        };
-        let places = |places: &[usize]| {
-            format!("{} places, such as {:?}", places.len(), &places[..places.len().min(8)])
-        };
-        let (give_up, mut shown) = (machine.now() + micros(JOIN_WITHIN), machine.now());
-        let mut is_due =
-            || (machine.now() - shown > 10 * SECOND).then(|| shown = machine.now()).is_some();
-        while let absent @ [_, ..] = &absent()[..] {
-            ensure!(
-                machine.now() < give_up,
-                "{} never joined: start the run there",
-                places(absent)
-            );
-            if is_due() {
-                machine.say(&format!("waiting for {} to join", places(absent)));
-            }
-            self.wait_until(machine.now() + TICK, |_| false).await?;
-        }
+        let has_joined =
+            |place| place == 0 || machine.link.peers.lock()[place as usize].heard.is_some();
+        let absent = self.await_machines("join", micros(JOIN_WITHIN), has_joined).await?;
+        ensure!(absent.is_empty(), "{} never joined: start the run there", places(&absent));
         self.progress.say(&format!("starting {} hosts", scenario.hosts));
         self.announce(RunEvent::Boot);
-        loop {
-            let (ready, has_leaders) = {
-                let seen = machine.link.recorder.observations();
-                (&seen.ready | &self.lost, !seen.view.leaders.is_empty())
-            };
-            let starting = Vec::from_iter(
-                (0..machines).filter(|it| !ready.contains(it)).map(|it| it as usize),
-            );
-            if starting.is_empty() && has_leaders {
-                break;
-            } else if is_due() {
-                machine.say(&format!("waiting for {} to be ready", places(&starting)));
-            }
-            self.wait_until(machine.now() + TICK, |_| false).await?;
-        }
+        let is_ready = |place| machine.link.recorder.observations().ready.contains(&place);
+        self.await_machines("be ready", Micros::MAX, is_ready).await?;
+        self.wait_until(Micros::MAX, |seen| !seen.view.leaders.is_empty()).await?;
         self.announce(RunEvent::Begin);
         self.zero = machine.now() + self.lead_time();
         machine.record_at(self.zero, Record::Began {});
-        self.progress.begin(&format!("every host is ready, after {:.1} s", self.zero as f64 / 1e6));
+        let ready = if self.left_out.is_empty() { "every host is" } else { "the others are" };
+        self.progress.begin(&format!("{ready} ready, after {:.1} s", self.zero as f64 / 1e6));
         Ok(())
     }
 
@@ -381,29 +392,29 @@ impl Coordinator {
         }
         self.progress.show(&self.state, &observations);
         drop(observations);
-        failures.into_iter().try_for_each(|(place, why)| self.leave_out(place, why))?;
+        failures.into_iter().try_for_each(|(place, why)| self.on_failure(place, why))?;
         self.check_machines()
     }
 
-    /// Goes on without a machine, so that a large run still yields its times. Nothing is known of that
-    /// machine's hosts, so they count as lost from the start, and the run counts as not made.
-    fn leave_out(&mut self, place: u32, why: String) -> Result<()> {
-        if !self.left_out.insert(place) {
-            return Ok(());
-        }
-        let (machine, layout) = (self.machine.clone(), &self.machine.fleet.layout);
-        let may_go_on = self.left_out.len() * MACHINES_PER_FAILURE <= layout.machines() as usize;
+    fn on_failure(&mut self, place: u32, why: String) -> Result<()> {
+        let may_go_on = self.left_out.contains(&place) || self.can_do_without(1);
         ensure!(may_go_on && place > 0, "at place {place}: {why}");
-        let (cause, hosts) = (Cause::Machine(place), layout.hosts_at(place));
-        machine.record_at(
-            0,
-            Record::Fault { cause, kind: FaultKind::Outside, hosts: hosts.clone().collect() },
-        );
-        self.progress.say(&format!("place {place} is left out: {why}"));
-        machine.record(Record::LeftOut { place, why });
-        self.lost.insert(place);
-        self.announce(RunEvent::Lost { place, hosts });
+        self.leave_out(place, why);
         Ok(())
+    }
+
+    /// Stops waiting for a machine, so that a large run still yields its times. That is no fault in the history: its
+    /// hosts are held to every promise, with whatever it has recorded of them by the end.
+    fn leave_out(&mut self, place: u32, why: String) {
+        if self.left_out.insert(place) {
+            self.progress.say(&format!("place {place} is left out: {why}"));
+            self.machine.record(Record::LeftOut { place, why });
+            self.lost.insert(place);
+            self.announce(RunEvent::Lost {
+                place,
+                hosts: self.machine.fleet.layout.hosts_at(place),
+            });
+        }
     }
 
     /// Notices machines that have gone silent or come back. Silence counts as a fault only with
@@ -419,7 +430,7 @@ impl Coordinator {
                 continue;
             } else if !machine.outside_faults || self.zero == 0 {
                 if silence > SILENT_MAX {
-                    self.leave_out(place, "it has gone silent".into())?;
+                    self.on_failure(place, "it has gone silent".into())?;
                 }
             } else if silence > LOST_AFTER && self.lost.insert(place) {
                 let (cause, hosts) = (Cause::Machine(place), machine.fleet.layout.hosts_at(place));
@@ -448,4 +459,8 @@ impl Coordinator {
         self.state.apply(&event, &self.machine.scenario);
         self.machine.link.events.push(event);
     }
+}
+
+fn places(places: &[u32]) -> String {
+    format!("{} places, such as {:?}", places.len(), &places[..places.len().min(8)])
 }

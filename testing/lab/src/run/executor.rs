@@ -105,9 +105,17 @@ impl Executor {
     async fn boot(&mut self) -> Result<()> {
         let machine = self.machine.clone();
         machine.fleet.boot().await?;
+        machine.say("its hosts are ready");
+        if !machine.scenario.cold_start {
+            let has_settled = machine.fleet.settle().await?;
+            machine.say(if has_settled {
+                "its hosts have settled"
+            } else {
+                "its hosts are still warming"
+            });
+        }
         self.mark_disks();
         self.meter.measure_idle();
-        machine.say("its hosts are ready");
         machine.servers.start(&machine.fleet).await;
         machine.record_lost_servers();
         machine.say("its servers are ready");

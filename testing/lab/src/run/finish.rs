@@ -19,6 +19,8 @@ use crate::history::{HostId, Record};
 const LAST_TESTS_MIN: usize = 1000;
 /// Over the whole fleet, real servers then get at least this many variants of each outbreak.
 const LAST_TESTS_OF_SERVERS: usize = 24;
+/// A machine that has not read its hosts in this time may be left out before it has.
+const SLOW_TO_READ: Duration = Duration::from_secs(20);
 
 impl Machine {
     /// The outbreaks of the steps that have started.
@@ -41,6 +43,29 @@ impl Machine {
         self.control_block
             .set_roles(flooders.map(|(host, _)| (host, Role::Honest)).collect::<Vec<_>>());
         self.tasks.close();
+        // Place 0 may not wait for a slow machine, so such a one first sends what it can tell without asking its hosts.
+        let mut reading = std::pin::pin!(self.read_all());
+        let hosts = match tokio::time::timeout(SLOW_TO_READ, &mut reading).await {
+            Ok(hosts) => hosts,
+            Err(_) => {
+                self.record_stragglers();
+                reading.await
+            }
+        };
+        self.record_stragglers();
+        self.say("its hosts have been read");
+        self.test_guards(&hosts).await;
+        self.test_servers().await;
+        self.record_late_stops().await;
+        self.say("its guards have been tested");
+        meter.report().await;
+        self.lift_faults();
+        self.say("it has finished");
+        self.record(Record::Finished {});
+    }
+
+    /// Reads every host that answers, once the run's tasks have ended. Returns the correct ones.
+    async fn read_all(&self) -> Vec<HostId> {
         self.tasks.wait().await;
         let (hosts, give_up) =
             (self.local(RunState::correct), self.now() + micros(self.scenario.patience));
@@ -60,15 +85,7 @@ impl Machine {
         .await;
         let incorrect = self.local(|state, host| state.answers(host) && !state.correct(host));
         sweep(incorrect, |host| self.read(host, Depth::Needed)).await;
-        self.say("its hosts have been read");
-        self.test_guards(&hosts).await;
-        self.test_servers().await;
-        self.record_late_stops().await;
-        self.record_stragglers();
-        meter.report().await;
-        self.lift_faults();
-        self.say("it has finished");
-        self.record(Record::Finished {});
+        hosts
     }
 
     /// Tests the guards, cycling through the hosts, the outbreaks and their variants.

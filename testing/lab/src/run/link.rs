@@ -22,6 +22,7 @@ use crate::wall_us;
 
 const PORT: u16 = 3999;
 const LINE_BYTES_MAX: usize = 64 << 20;
+const MANY_LINES: usize = 32;
 const PING_EVERY: Duration = Duration::from_millis(50);
 /// The clock is set from the quickest of this many pings.
 const PINGS_PER_SETTING: usize = 60;
@@ -58,10 +59,19 @@ enum Up {
 /// A message from place 0.
 #[derive(Serialize, Deserialize)]
 enum Down {
-    Welcome { lines: usize, events: usize, origin_us: i64 },
+    Welcome {
+        lines: usize,
+        events: usize,
+        origin_us: i64,
+    },
     Refused(String),
-    Pong { wall_us: i64, now: Micros },
+    Pong {
+        wall_us: i64,
+        now: Micros,
+    },
     Events(Vec<RunEvent>),
+    /// Answers many lines. At the end of a large run, a ping may queue behind those for seconds.
+    Taken,
 }
 
 /// What place 0 knows of another machine.
@@ -164,6 +174,8 @@ impl Link {
                     if let Some(reply) = self.on_message(place, connection, message?)? {
                         wire.send(reply).await?;
                     }
+                    // Hundreds of machines may have megabytes waiting, and each must be heard in its turn.
+                    tokio::task::yield_now().await;
                 }
             }
         }
@@ -182,6 +194,7 @@ impl Link {
             Up::Lines(lines) => {
                 peer.lines += lines.len();
                 lines.iter().try_for_each(|line| self.recorder.receive(line))?;
+                return Ok((lines.len() >= MANY_LINES).then_some(Down::Taken));
             }
             Up::Bye => peer.has_left = true,
             Up::Hello { .. } => bail!("a second hello"),
@@ -197,7 +210,7 @@ impl Link {
             life: wall_us(),
             heard: Instant::now(),
             samples: Vec::new(),
-            error_us: None,
+            setting: None,
         };
         loop {
             let error = match follower.connect((first, PORT).into()).await {
@@ -219,8 +232,8 @@ struct Follower<'a> {
     life: i64,
     heard: Instant,
     samples: Vec<ClockSample>,
-    /// The error bound of the clock's last setting. `None` until the clock has been set.
-    error_us: Option<i64>,
+    /// The wall time at which the clock was last set, and from what.
+    setting: Option<(i64, ClockSample)>,
 }
 
 impl Follower<'_> {
@@ -254,12 +267,13 @@ impl Follower<'_> {
                         Down::Pong { wall_us: asked, now } => {
                             self.on_sample(ClockSample::new(asked, now, wall_us()), given, origin_us);
                         }
+                        Down::Taken => {}
                         _ => bail!("a second welcome"),
                     }
                 }
                 _ = pings.tick() => {
                     ensure!(self.heard.elapsed() < REDIAL_AFTER, "place 0 is silent");
-                    let error_us = self.error_us.unwrap_or(0);
+                    let error_us = self.setting.map_or(0, |it| it.1.error);
                     wire.send(Up::Ping { wall_us: wall_us(), error_us }).await?;
                 }
                 batch = recorder.outbox.read(lines) => {
@@ -274,15 +288,17 @@ impl Follower<'_> {
     /// after the first setting, and records nothing before that.
     fn on_sample(&mut self, sample: ClockSample, events_given: usize, origin_us: i64) {
         self.samples.push(sample);
-        let enough = if self.error_us.is_some() { PINGS_PER_SETTING } else { PINGS_AT_FIRST };
+        let enough = if self.setting.is_some() { PINGS_PER_SETTING } else { PINGS_AT_FIRST };
         if self.samples.len() >= enough
             && let Some(best) = self.samples.drain(..).min_by_key(|sample| sample.error)
         {
-            let recorder = &self.link.recorder;
-            recorder.clock.adjust(wall_us(), best.offset);
+            let (recorder, now) = (&self.link.recorder, wall_us());
+            let best =
+                self.setting.map_or(best, |(at, earlier)| best.or_earlier(earlier, now - at));
+            recorder.clock.adjust(now, best.offset);
             recorder
                 .record(Record::Clock { offset_us: best.offset + origin_us, error_us: best.error });
-            self.error_us = Some(best.error);
+            self.setting = Some((now, best));
             self.link.missed.get_or_init(|| events_given);
         }
     }

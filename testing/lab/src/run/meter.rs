@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cordon_control_block::Counter;
 use nix::unistd::Pid;
@@ -15,6 +15,8 @@ use crate::fleet::processes::{Memory, cpu_us, memory_kb, stolen_ticks};
 use crate::history::{Counters, HostId, Record};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// A sample of thousands of processes holds a core ahead of every host, so samples take only this part of the time.
+const SAMPLING_ONE_IN: u32 = 50;
 
 pub struct Meter {
     machine: Arc<Machine>,
@@ -40,9 +42,15 @@ impl Meter {
         let (meter, machine) = (self.clone(), self.machine.clone());
         self.machine.tasks.spawn(async move { machine.sample_cores().await });
         tokio::spawn(self.stopped.clone().run_until_cancelled_owned(async move {
-            loop {
+            let mut due = Instant::now();
+            for second in 0_u32.. {
                 let before = stolen_ticks();
-                crate::blocking(|| meter.sample()).await;
+                // The first few tell what idle hosts cost.
+                if second < 3 || Instant::now() >= due {
+                    let began = Instant::now();
+                    crate::blocking(|| meter.sample()).await;
+                    due = began + began.elapsed() * SAMPLING_ONE_IN;
+                }
                 tokio::time::sleep(SAMPLE_EVERY).await;
                 if let Some((before, after)) = before.zip(stolen_ticks()) {
                     let ticks = after.1.saturating_sub(before.1).max(1);

@@ -126,7 +126,7 @@ pub fn run(scenario: Scenario, options: &Options) -> Result<bool> {
             crate::block_on(run_machine(machine.clone(), machines.first().copied(), options));
         machine.servers.processes.close();
         machine.fleet.processes.close();
-        machine.link.recorder.flush().and(held)
+        machine.link.recorder.close().and(held)
     });
     if !options.keep {
         fleet::clear(&dir);
@@ -268,11 +268,14 @@ async fn coordinate(machine: Arc<Machine>, out: &Path) -> Result<bool> {
     let left_out = Coordinator::new(machine.clone()).coordinate().await?;
     let out = out.to_owned();
     tokio::task::spawn_blocking(move || {
+        machine.link.recorder.close()?;
         machine.servers.processes.close();
         machine.fleet.processes.close();
-        machine.link.recorder.flush()?;
         let held = write_result(&out)?;
-        ensure!(left_out.is_empty(), "the result leaves out places {left_out:?}, which failed");
+        ensure!(
+            left_out.is_empty(),
+            "the run left out places {left_out:?}, whose hosts count as late"
+        );
         Ok(held)
     })
     .await?

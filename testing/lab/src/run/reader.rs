@@ -70,6 +70,8 @@ impl Machine {
             from = if whole { end + 1 } else { next_needed(&self.state.lock(), end) };
         }
         self.stragglers.lock().on_reading(&reading);
+        // A page that did not come leaves the host's times unknown.
+        self.recorded.last_readings.lock().extend((last && from > height).then_some(host));
         self.record_at(t, Record::Reading(reading));
     }
 

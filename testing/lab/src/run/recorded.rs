@@ -18,11 +18,16 @@ pub struct Recorded {
     pages: Mutex<HashSet<String>>,
     earliest: Mutex<HashMap<(u64, String), Micros>>,
     cursors: Mutex<HashMap<HostId, Cursor>>,
+    pub last_readings: Mutex<HashSet<HostId>>,
 }
 
 impl Recorded {
     pub fn cursor(&self, host: HostId) -> Cursor {
         self.cursors.lock().entry(host).or_default().clone()
+    }
+
+    pub fn has_last_reading(&self, host: HostId) -> bool {
+        self.last_readings.lock().contains(&host)
     }
 
     pub fn is_new_confirmation(&self, confirmation: &Confirmation) -> bool {

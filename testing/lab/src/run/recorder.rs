@@ -8,13 +8,13 @@ use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{clock::Clock, feed::Feed, observations::Observations};
-use crate::history::{Line, Micros, Record};
+use crate::history::{Line, Micros, Reading, Record};
 
 pub struct Recorder {
     pub clock: Clock,
     place: u32,
-    /// The first error is kept for `flush`, so that recording never interrupts a run.
-    file: Mutex<(BufWriter<File>, std::io::Result<()>)>,
+    /// The first error is kept for `close`, so that recording never interrupts a run.
+    file: Mutex<Option<(BufWriter<File>, std::io::Result<()>)>>,
     /// Away from place 0: every line, for the link to send.
     pub outbox: Feed<String>,
     /// At place 0: a summary of all machines' lines so far.
@@ -25,7 +25,7 @@ impl Recorder {
     pub fn create(path: &Path, place: u32) -> Result<Self> {
         let file =
             File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-        let file = Mutex::new((BufWriter::new(file), Ok(())));
+        let file = Mutex::new(Some((BufWriter::with_capacity(1 << 16, file), Ok(()))));
         let clock = Clock::starting_now();
         Ok(Self { clock, place, file, outbox: Feed::new(), observations: Mutex::default() })
     }
@@ -41,7 +41,13 @@ impl Recorder {
         match self.place {
             0 => self.observations.lock().observe(line),
             // These go with the next ping. A packet for each would take a core at place 0.
-            _ if matches!(line.record, Record::Check { .. }) => self.outbox.push_quietly(text),
+            _ if matches!(
+                line.record,
+                Record::Check { .. } | Record::Reading(Reading { last: true, .. })
+            ) =>
+            {
+                self.outbox.push_quietly(text)
+            }
             _ => self.outbox.push(text),
         }
     }
@@ -58,15 +64,14 @@ impl Recorder {
         self.observations.lock()
     }
 
-    pub fn flush(&self) -> Result<()> {
-        let (file, written) = &mut *self.file.lock();
-        let written = std::mem::replace(written, Ok(()));
+    /// Later lines are not written, so that the file can be read while a machine that was left out goes on sending.
+    pub fn close(&self) -> Result<()> {
+        let Some((mut file, written)) = self.file.lock().take() else { return Ok(()) };
         written.and_then(|()| file.flush()).context("cannot write the history")
     }
 
     fn write(&self, text: &str) {
-        let (file, written) = &mut *self.file.lock();
-        if written.is_ok() {
+        if let Some((file, written @ Ok(()))) = &mut *self.file.lock() {
             *written = writeln!(file, "{text}");
         }
     }

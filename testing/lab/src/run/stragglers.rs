@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::machine::Machine;
 use super::state::RunState;
 use super::straggler_notes::{StragglerNotes, Waits, Watched};
-use crate::checker::{IMMUNE_WITHIN, SLOWEST_LISTED};
+use crate::checker::{IMMUNE_WITHIN, LATE_LISTED_MAX, SLOWEST_LISTED};
 use crate::history::{Delivery, HostId, Micros, Record, SECOND, WantedId};
 
 /// Outbreaks that begin this close together share one reading of the scheduler's statistics.
@@ -43,25 +43,39 @@ impl Machine {
         newest.get_or_insert_with(read).1.clone()
     }
 
-    /// Records every host that was late, and enough others to include the slowest healthy ones.
-    /// Call it once every host has been read.
+    /// Records the latest of the hosts that were late, and enough others to include the slowest healthy ones.
+    /// A host that has not been read has the time that it left in the table of arrivals.
     pub fn record_stragglers(&self) {
         let StragglerNotes { outbreaks, enforced, .. } = &*self.stragglers.lock();
+        let arrived = |host, id: WantedId| {
+            let arrival = self.arrivals.get(host, self.column(&self.plan.wanted[id])?)?;
+            Some(self.link.recorder.clock.at(arrival.enforced_us as i64))
+        };
         for (&outbreak, watched) in outbreaks {
             let service = &self.plan.exploits[outbreak as usize].service;
             let signatures = self.plan.exploits[outbreak as usize].signatures();
             let ids: Vec<_> = signatures.filter_map(|it| self.plan.wanted_id(&it)).collect();
             let last_enforced = |&(host, spared): &(HostId, bool)| {
-                let times = ids.iter().filter_map(|&id| Some((*enforced.get(&(host, id))?, id)));
+                let time = |id| enforced.get(&(host, id)).copied().or_else(|| arrived(host, id));
+                let times = ids.iter().filter_map(|&id| Some((time(id)?, id)));
                 times.max().map(|(at, id)| (at, id, host, spared))
             };
             let mut hosts: Vec<_> = watched.hosts.iter().filter_map(last_enforced).collect();
             hosts.sort_by_key(|(at, ..)| Reverse(*at));
+            let is_unread = |host: &HostId| !self.recorded.has_last_reading(*host);
+            let unread = self.fleet.layout.local().filter(is_unread).filter_map(|host| {
+                let times = ids.iter().map(|&id| arrived(host, id));
+                Some((host, times.collect::<Option<Vec<_>>>()?.into_iter().max()?))
+            });
+            if let enforced @ [_, ..] = &Vec::from_iter(unread)[..] {
+                self.record(Record::Unread { outbreak, enforced: enforced.into() });
+            }
             // The checker's clock starts at the first detection, which may be a little before `start`.
             let (mut wanted, late) = (SLOWEST_LISTED, watched.start + IMMUNE_WITHIN - SECOND / 10);
-            for (at, id, host, spared) in hosts {
+            for (rank, (at, id, host, spared)) in hosts.into_iter().enumerate() {
+                let is_listed = wanted > 0 || (at > late && rank < LATE_LISTED_MAX);
                 // A host with a real server may be the last, by the time that it takes to arm it.
-                if wanted == 0 && at <= late && !self.servers.has(service, host) {
+                if !is_listed && !self.servers.has(service, host) {
                     continue;
                 }
                 wanted = wanted.saturating_sub(spared.into());

@@ -34,6 +34,8 @@ pub struct Scenario {
     /// How long after the end the lab waits for a late signature or host, so that the result can say how late it was.
     #[serde(with = "humantime_serde")]
     pub patience: Duration,
+    /// The scenario begins as soon as the hosts are ready, while they still start sandboxes in the background.
+    pub cold_start: bool,
     pub services: Vec<PathBuf>,
     /// For each service with a `lab.toml`: the hosts that really run its server, besides the detectors.
     pub servers: Amount,
@@ -73,6 +75,7 @@ impl Default for Scenario {
             seed: 1,
             duration: Duration::ZERO,
             patience: Duration::from_secs(6),
+            cold_start: false,
             services: Vec::new(),
             servers: Amount::Count(100),
             detectors: Amount::Count(0),

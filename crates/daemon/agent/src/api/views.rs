@@ -49,6 +49,8 @@ pub(crate) struct StatusView {
     archivists: Vec<HostId>,
     /// Whether this host has every block from the first.
     whole_log: bool,
+    /// Whether it still has sandboxes to start or stop in the background.
+    warming: bool,
     services: Vec<String>,
     servers: Vec<ServerView>,
     #[serde(skip_serializing_if = "Overrides::is_empty")]
@@ -109,6 +111,7 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
         rotation_stalled: chain.is_rotation_stalled(),
         archivists: chain.archivists().to_vec(),
         whole_log: host.has_whole_log(),
+        warming: agent.warming.has_chores(),
         services: chain.services().iter().map(|(name, _)| name.to_owned()).collect(),
         servers: servers::views(agent),
         overrides: agent.guard.overrides(),

@@ -104,6 +104,12 @@ impl Warming {
         }
     }
 
+    /// Whether a chore is running or waiting.
+    pub fn has_chores(&self) -> bool {
+        let state = lock_mutex(&self.state);
+        !state.busy.is_empty() || !state.duties.has_been_ready || self.awaits_turn.load(Relaxed)
+    }
+
     /// Returns whether they have changed.
     pub fn set_duties(&self, duties: Duties) -> bool {
         let known = &mut lock_mutex(&self.state).duties;
