@@ -1194,3 +1194,11 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | A list of witnesses now depends on the service, so the tests and the liars name a build when they ask for one | As strict. They silence, or claim, the hosts that a submitter now asks first |
 | `detector_with_useless_worker.py` also restarts an agent while its server is paused | Stricter. The new part failed before the fix |
+
+## The lab at 500,000 hosts
+
+| Change | Verdict |
+|---|---|
+| A machine that the run leaves out is no longer a fault, so its hosts count as late. The run also leaves out the last tenth of the machines if they are slow | Stricter. The run still exits with 2 |
+| A scenario begins once its hosts have started their sandboxes, unless it has `cold_start`, as `many-builds` does | Gentler for an outbreak in a scenario's first seconds, by design: such a one timed the start and not the outbreak |
+| `result.json` describes the last fifty late hosts of an outbreak, and counts the rest by machine | The checks are the same |

@@ -2,6 +2,7 @@
 //! machine's own hosts.
 
 use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -40,14 +41,26 @@ impl Executor {
     /// Carries out events until the run is over, and returns whether every promise held. The first
     /// `missed` events were announced before this process began, as after a power cut. They only
     /// update the state, and the history's faults.
-    pub async fn run(mut self, missed: usize) -> Result<bool> {
+    pub async fn run(self, missed: usize) -> Result<bool> {
+        let link = self.machine.link.clone();
+        let verdict = |event: &RunEvent| match event {
+            RunEvent::Over { held } => Some(held.clone()),
+            _ => None,
+        };
+        // A machine that was left out may still be in the middle of an earlier event.
+        tokio::select! {
+            biased;
+            held = link.events.find(verdict) => held.map_err(|error| anyhow!("place 0 gave up: {error}")),
+            Err(error) = self.follow(missed) => Err(error),
+        }
+    }
+
+    async fn follow(mut self, missed: usize) -> Result<Infallible> {
         let (machine, mut next) = (self.machine.clone(), 0);
         loop {
             for event in machine.link.events.read(next).await {
                 next += 1;
-                if let RunEvent::Over { held } = event {
-                    return held.map_err(|error| anyhow!("place 0 gave up: {error}"));
-                } else if next > missed {
+                if next > missed {
                     self.execute(event).await?;
                 } else {
                     for (cause, hosts) in self.enter(&event).await? {

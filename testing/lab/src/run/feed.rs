@@ -32,6 +32,17 @@ impl<T: Clone> Feed<T> {
         self.0.borrow().iter().any(is_wanted)
     }
 
+    /// Waits until `pick` gives something for the newest item.
+    pub async fn find<U>(&self, pick: impl Fn(&T) -> Option<U>) -> U {
+        let mut receiver = self.0.subscribe();
+        loop {
+            if let Some(found) = receiver.borrow_and_update().last().and_then(&pick) {
+                return found;
+            }
+            receiver.changed().await.expect("the sender is in `self`");
+        }
+    }
+
     /// Waits for item number `from`, and returns it with some of those that follow.
     pub async fn read(&self, from: usize) -> Vec<T> {
         let mut receiver = self.0.subscribe();
