@@ -34,11 +34,20 @@ A second free needs no bytes, so it is now always skipped. The test is `a_second
 **Redis's slow log.** On a loaded machine, one run of `contain` ended a Redis in `stale-name`, at a read of the freed name in `sdsnew`. The slow log copies a client's name there, after a command that took 10 ms. That command's attempt has committed by then, so the hook cannot undo the request.
 With `slowlog-log-slower-than 0`, two cases of 100 attacks ended 12 workers at commit 97854cde, and 11 with the later fixes to containment, at that read or the one just before it. With the usual setting, 15 further cases of each ended none. It is the limit below, and is not fixed.
 
-**A freed block that is covered only by its site.** `examples/run trial redis WORK --seed 5527 --variants 7 --legitimate 5 --sites 10` ends one Redis, and so fails. This is not fixed.
-The detector's attack has a short name, which is one block. The second variant's name is long, so it is an object of another origin that points to a text. That variant is undone, but `freeClient` then releases the stale name again, and must be let run on.
+**A stale object that is released again.** At 40,000 hosts, variants of `stale-name` [ended 295 Redis servers](../runs/real-path-with-vouchers.md). The attack itself was undone. But `freeClient` then releases the stale name once more, with nothing to rewind to, so that use had to run on the freed bytes.
+It could not if the signature named only the site. A long name is an object of another origin than the detector's short one, and points to a text. That pointer needed a stand-in, and none was given, since no signature would have stopped a read of its zeros.
+It did not matter whether the variant had first used the name at an unsigned site: those ends were the same refusal. Nor could the use run on once the bytes had left quarantine, so an attacker had only to wait before leaving a busy Redis.
 
-By then 37,776 bytes have entered the brief quarantine, which is over `RECENT_BYTES`, so the pointer to the text needs a stand-in. `stand_in_for` in `checks/dangling.c` refuses, because no signature names that origin, and nothing would stop a read of the stand-in's zeros. We saw those values in a debugger.
-A fix to try is to give the stand-in the origin that the covering signature names. The checks must first learn which that is, since another named origin's signature may be only observed.
+| Option | Verdict |
+|---|---|
+| Give the stand-in the origin that the signature names | Not built. That origin may be missing from the build, or be another signature's that is only observed |
+| Keep a freed block's bytes while a sweep finds a pointer to it | Not built. Every named block would pay for sweeps, which the one-way addresses exist to avoid |
+| Skip any function that returns nothing and frees its argument | It would skip a pool's job, whose caller then reports it as done |
+| **Skip a second release** | Chosen. It extends the rule for a second `free` to the program's own functions, and needs no bytes. The function must start by counting the object down, or be named for releasing. One that unlocks for its caller is left out |
+| **Judge what a stopped block leads to as the stop was judged** | Chosen too, for uses that are no release, and for a release that was inlined. The block, and the freed blocks that it points to, get an *heir*: an origin that stands for that site and object. So a revocation still lifts them. There are 252, after which it is as before |
+
+A skipped release also spares live objects, whose counts a second one would have lowered again. Both rules have tests in `leaking.rs`, which fail without them.
+The lab's outbreak of that bug alone, with 24 hosts, ten servers and seed 3, lost three servers before and none after.
 
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 

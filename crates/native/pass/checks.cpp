@@ -12,12 +12,14 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/PatternMatch.h"
 #include "llvm/Support/KnownBits.h"
+#include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
 #include "gaps.h"
 #include "endings.h"
 #include "fields.h"
 #include "harness.h"
 #include "library.h"
+#include "releases.h"
 #include "sharing.h"
 #include "steering.h"
 #include "steps.h"
@@ -310,6 +312,7 @@ void Checker::run() {
     std::vector<Instruction *> others;
     const auto unchecked = to_vector(make_pointer_range(instructions(function)));
     plan(accesses, others);
+    if (!isHarness()) releasing = firstUsesOfReleased(function, [](Value *address) { return parameterBehind(soleBase(address)); });
     unit.addSite(Sites::keyOfCallee(function), 0, CORDON_SITE_STATIC | CORDON_SITE_FUNCTION);
     labelExemptAccesses(unchecked);
     if (isHarness()) noteExemptReads();
@@ -519,7 +522,8 @@ size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> access
     Value *anchor = accesses.front()->anchor;
     // Their records must follow each other, and a merged access has several. `trueBaseOf` goes by one site.
     size_t count = 1;
-    while (count < std::min<size_t>(accesses.size(), CORDON_NEIGHBOURS_MAX) && !distanceAddedTo(anchor) &&
+    const bool releases = releasing.contains(accesses.front()->instruction);
+    while (!releases && count < std::min<size_t>(accesses.size(), CORDON_NEIGHBOURS_MAX) && !distanceAddedTo(anchor) &&
            sites.of(*accesses[count - 1]->instruction).size() == 1) {
         count++;
     }
@@ -538,8 +542,18 @@ size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> access
     Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, first);
     SmallVector<Value *> arguments{site, address, trueBaseOf(builder, site, anchor), builder.getInt32(end - first)};
     if (count > 1) arguments.append({builder.getInt32(count), builder.getInt64(offsets)});
-    runtime.callSparingly(builder, count > 1 ? "cordon_check_neighbours" : "cordon_check_access", arguments);
+    if (releases) returnIf(builder, runtime.callSparingly(builder, "cordon_check_releasing", arguments, builder.getInt1Ty()));
+    else runtime.callSparingly(builder, count > 1 ? "cordon_check_neighbours" : "cordon_check_access", arguments);
     return count;
+}
+
+void Checker::returnIf(IRBuilder<> &builder, Value *condition) {
+    Instruction *next = &*builder.GetInsertPoint(), *end = SplitBlockAndInsertIfThen(condition, next, /*Unreachable=*/true);
+    builder.SetInsertPoint(end);
+    runtime.callSparingly(builder, "cordon_stack_leave", {builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {})});
+    builder.CreateRetVoid();
+    end->eraseFromParent();
+    builder.SetInsertPoint(next);
 }
 
 // In `helper(&array[n])`, the helper sees no base but the sum. So the runtime is told of the array for the time of the

@@ -57,6 +57,7 @@ private:
     llvm::Value *shadowOf(llvm::Instruction &before, llvm::Value *anchor);
     void noteElements(llvm::CallBase &call);
     size_t lookCloser(llvm::IRBuilder<> &builder, llvm::ArrayRef<const Access *> accesses);
+    void returnIf(llvm::IRBuilder<> &builder, llvm::Value *condition);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);
     void noteExemptReads();
@@ -71,6 +72,8 @@ private:
     Unit &unit;
     llvm::DenseMap<llvm::Value *, llvm::WeakTrackingVH> bases;
     llvm::SmallPtrSet<llvm::CallBase *, 16> labelledCalls;
+    // The function may return in place of these accesses, if it is given a freed block.
+    llvm::SmallPtrSet<const llvm::Instruction *, 4> releasing;
 };
 
 // Keeps a crash in this function from being blamed on the last access of the one before it.

@@ -9,7 +9,9 @@
 #pragma GCC visibility push(hidden)
 
 /* An annex has the second origin once it has been freed with a piece that a use after free names. */
-enum { ANNEX_ORIGIN = 2, HELD_ANNEX_ORIGIN = 3, RESERVED_ORIGINS = 4 };
+enum { ANNEX_ORIGIN = 2, HELD_ANNEX_ORIGIN = 3, FIRST_HEIR = 4 };
+/* dangling.c gives these origins to freed blocks. */
+enum { HEIRS_MAX = 252, RESERVED_ORIGINS = FIRST_HEIR + HEIRS_MAX };
 enum { PIECE_PADDING = CORDON_GRANULE };
 
 struct piece {

@@ -254,6 +254,8 @@ extern uint32_t cordon_quarantined_bytes;
 void cordon_note_dangling(struct slot slot);
 /* Whether a freed block only takes the place of one whose bytes are gone. */
 bool cordon_is_stand_in(struct slot slot);
+/* The site under which a use of this freed block is judged. */
+uint64_t cordon_site_of_use(const struct cordon_site *site, const char *block);
 
 /* ---- arm.c */
 
@@ -557,8 +559,8 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
     }
     return first;
 }
-/* Has a fault judged, and contained if it must stop. */
-void cordon_raise(struct cordon_fault fault, bool intact);
+/* Has a fault judged, and contained if it must stop. It returns whether it was. */
+bool cordon_raise(struct cordon_fault fault, bool intact);
 /* Why an object is blamed. */
 enum blame {
     BLAME_OWN,    /* The access is known to be meant for it. */

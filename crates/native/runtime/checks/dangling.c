@@ -1,6 +1,9 @@
 /* Containment may let a program use a freed block, which keeps its old bytes. Those often point to other blocks that
  * were freed with it, whose slots may have new owners by then. Such pointers are turned to stand-ins: freed blocks that
- * the program may write to and free again, but not read. */
+ * the program may write to and free again, but not read.
+ *
+ * The signature that has stopped one use of the block must stop all that follow, in it and in the blocks that it leads to. If it
+ * names only the site, those blocks get an *heir*: an origin whose faults are judged as if they were at that site. */
 #include <string.h>
 
 #include "checks.h"
@@ -48,6 +51,29 @@ bool cordon_is_stand_in(struct slot slot) {
     return note && note->seal == ~seal_of(note);
 }
 
+static uint64_t heirs_sites[HEIRS_MAX];
+static unsigned heir_count;
+
+uint64_t cordon_site_of_use(const struct cordon_site *site, const char *block) {
+    const unsigned heir = in_heap(block) ? (slot_origin(slot_at(block)) >> CORDON_ORIGIN_SHIFT) - FIRST_HEIR : HEIRS_MAX;
+    return heir < HEIRS_MAX && roles_of(heirs_sites[heir]) & SITE_OF_FREED ? heirs_sites[heir] : site->key;
+}
+
+/* Returns an origin whose blocks the fault's signature covers, or else the block's own. A detector stops or reports every use. */
+static uint32_t covered_origin(const struct cordon_fault *fault, struct slot slot) {
+    if (!(roles_of(fault->site) & SITE_OF_FREED) || cordon_mode & WATCHES_EVERYTHING) return slot_origin(slot);
+    unsigned heir = 0;
+    while (heir < HEIRS_MAX && (heirs_sites[heir] != fault->site || cordon_origin_keys[FIRST_HEIR + heir] != fault->object)) heir++;
+    if (heir == HEIRS_MAX) {
+        if (heir_count >= HEIRS_MAX || (heir = __atomic_fetch_add(&heir_count, 1, __ATOMIC_RELAXED)) >= HEIRS_MAX) return slot_origin(slot);
+        cordon_origin_keys[FIRST_HEIR + heir] = fault->object;
+        cordon_origin_roles[FIRST_HEIR + heir] = NAMED_FOR_FREED;
+        __atomic_store_n(&heirs_sites[heir], fault->site, __ATOMIC_RELEASE);
+    }
+    cordon_levels_note_freed((FIRST_HEIR + heir) << CORDON_ORIGIN_SHIFT);
+    return (FIRST_HEIR + heir) << CORDON_ORIGIN_SHIFT;
+}
+
 /* It has the freed block's origin, so the same signature covers it. Null if nothing would stop a use of it. */
 static char *stand_in_for(const char *pointer, uint32_t origin) {
     if (!(*origin_roles(origin) & NAMED_FOR_FREED) && !(cordon_mode & WATCHES_EVERYTHING)) return NULL;
@@ -74,9 +100,11 @@ static bool adopt(struct slot target, uint32_t origin) {
     return true;
 }
 
-bool cordon_cut_dangling(void) {
+bool cordon_cut_dangling(const struct cordon_fault *fault) {
     if (!cordon_misused || is_annex(slot_at(cordon_misused))) return true;
     struct slot slot = slot_at(cordon_misused);
+    const uint32_t origin = covered_origin(fault, slot);
+    adopt(slot, origin);
     struct note none = {.quarantined_bytes = cordon_quarantined_bytes}, *note = note_of(slot);
     if (!note || note->seal != seal_of(note)) note = &none;
     bool is_recent = cordon_quarantined_bytes - note->quarantined_bytes < RECENT_BYTES;
@@ -87,10 +115,13 @@ bool cordon_cut_dangling(void) {
         struct slot target = slot_at(words[at]);
         /* Clean-up that finds a stand-in's null pointers goes no further, to reads that might be refused. */
         bool empties = (char *)&words[at] == cordon_emptied && slot_state(target) == BLOCK_HELD && !cordon_is_stand_in(target);
-        if (!empties && !(note->dangling & bit) && !is_dangling(words[at])) continue;
-        bool stays = !empties && is_recent && adopt(target, slot_origin(slot));
+        if (!empties && !(note->dangling & bit) && !is_dangling(words[at])) {
+            adopt(target, origin);
+            continue;
+        }
+        bool stays = !empties && is_recent && adopt(target, origin);
         if (!stays) {
-            char *stand_in = stand_in_for(words[at], slot_origin(slot));
+            char *stand_in = stand_in_for(words[at], origin);
             if (!stand_in) return false;
             cordon_undo_save((void *)&words[at], sizeof *words);
             words[at] = stand_in;

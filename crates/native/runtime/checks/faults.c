@@ -52,12 +52,14 @@ size_t cordon_check_bound(const struct cordon_site *site, size_t bound) {
     return SIZE_MAX;
 }
 
-void cordon_raise(struct cordon_fault fault, bool intact) {
+bool cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
-    contained_site = cordon_on_fault(&fault, intact) ? fault.site : 0;
+    const bool is_contained = cordon_on_fault(&fault, intact);
+    contained_site = is_contained ? fault.site : 0;
     cordon_origin = origin;
     errno = saved_errno;
+    return is_contained;
 }
 
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
@@ -95,6 +97,9 @@ static bool outlasts_scope(const struct object *variable, const char *address, s
            (cordon_find_variable(address, &recorded) || cordon_find_in_any_thread(address, &recorded));
 }
 
+/* The latest site whose function can return in place of its access, and the one that is about to. */
+static __thread const struct cordon_site *releasing_site, *skipped_site;
+
 static void report_misuse(const struct cordon_site *site, const struct object *object, const char *address,
                           size_t bytes, bool write, enum blame blame) {
     if (object->state == BLOCK_LIVE) {
@@ -105,6 +110,12 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     if (kind == CORDON_STALE && !write && outlasts_scope(object, address, bytes)) return;
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
+    if (kind == CORDON_FREED) fault.site = cordon_site_of_use(site, object->start);
+    if (kind == CORDON_FREED && site == releasing_site) {
+        cordon_misused = NULL;
+        if (cordon_raise(fault, true)) skipped_site = site;
+        return;
+    }
     cordon_misused = object->start;
     cordon_emptied = site->flags & CORDON_SITE_EMPTIES ? address : NULL;
     bool is_held = object->state == BLOCK_HELD && contains(object, address, bytes);
@@ -287,6 +298,16 @@ COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *
     if (may_be_named(site)) __attribute__((musttail)) return look_at_access(site, address, base, bytes);
     if (LIKELY(!is_marking() && *shadow_of(address) >= (int)((uintptr_t)address % CORDON_GRANULE + bytes))) return;
     __attribute__((musttail)) return look_if_marked(site, address, base, bytes);
+}
+
+/* The same for an early access of a function that only releases its object. If that has been freed already, and the fault is
+ * stopped, this returns true, and the function returns at once. So a second release needs none of the block's bytes. */
+COLD_ENTRY bool cordon_check_releasing(const struct cordon_site *site, const char *address, const char *base, unsigned bytes) {
+    const struct cordon_site *own = releasing_site = named_site(site);
+    cordon_check_access(site, address, base, bytes);
+    if (LIKELY(skipped_site != own)) return false;
+    skipped_site = NULL;
+    return true;
 }
 
 static COLD_ENTRY __attribute__((noinline)) void check_each(const struct cordon_site *site, const char *address,

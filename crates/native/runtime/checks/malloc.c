@@ -44,7 +44,7 @@ static __attribute__((noinline, cold)) bool judge_release(const char *block) {
     if (in_heap(block) && is_live_block(slot_at(block), block)) return false;
     bool again = object.state != BLOCK_LIVE && in_heap(block);
     struct cordon_fault fault = {.kind = again ? CORDON_FREED : CORDON_BAD_FREE,
-                                 .site = named_site(site)->key,
+                                 .site = again ? cordon_site_of_use(named_site(site), block) : named_site(site)->key,
                                  .object = object.key,
                                  .write = true};
     cordon_misused = NULL;

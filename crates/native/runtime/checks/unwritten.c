@@ -69,6 +69,6 @@ void cordon_check_reply(const struct iovec *parts, size_t count, ssize_t sent) {
     if (LIKELY(!cordon_filler_key) || !(cordon_mode & WATCHES_EVERYTHING)) return;
     for (; count-- && sent > 0; sent -= (ssize_t)parts++->iov_len) {
         const uint64_t key = find_filler(parts->iov_base, (char *)parts->iov_base + smaller(parts->iov_len, sent));
-        if (key) return cordon_raise((struct cordon_fault){.kind = CORDON_UNWRITTEN, .site = key, .object = key}, false);
+        if (key) return (void)cordon_raise((struct cordon_fault){.kind = CORDON_UNWRITTEN, .site = key, .object = key}, false);
     }
 }

@@ -225,11 +225,11 @@ static void contain(const struct cordon_fault *fault, bool intact) {
     if (cordon_write_state == CORDON_WRITTEN_IN_PADDING) return let_pass(fault);
     if (cordon_write_state == CORDON_WRITTEN_BEYOND) cordon_end_worker(fault);
     cordon_try_redoing(fault, intact);
-    if (intact && cordon_redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
+    if (intact && cordon_redo.replied && cordon_cut_dangling(fault)) return cordon_undo_commit(), let_pass(fault);
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
     try_failing_read(fault);
-    if (intact && cordon_cut_dangling()) return let_pass(fault);
+    if (intact && cordon_cut_dangling(fault)) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);

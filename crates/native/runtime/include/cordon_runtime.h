@@ -67,7 +67,7 @@ void cordon_end_loans(void);
  * A read, or a write on the heap, can only as the last resort. */
 bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort);
 /* Makes harmless the dangling pointers in the freed block of the fault that is being raised, or returns false. */
-bool cordon_cut_dangling(void);
+bool cordon_cut_dangling(const struct cordon_fault *fault);
 
 /* Looks for bytes that nobody has written in a reply, of which `sent` bytes have just gone to a client. */
 void cordon_check_reply(const struct iovec *parts, size_t count, ssize_t sent);

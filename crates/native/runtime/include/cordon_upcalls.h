@@ -11,7 +11,7 @@ void cordon_poll(void);
 /* A check has found a fault, which contain/ has judged, and contains if it must stop. It returns only if the access is to go
  * ahead, and then says whether the fault was stopped and has been made harmless. `intact` says that the access lies inside a
  * freed block that is still in quarantine, and that it would neither pass on that block's bytes nor read a stand-in's. Or it
- * is a second free, which will be skipped. */
+ * is a second free or release, which will be skipped. */
 bool cordon_on_fault(const struct cordon_fault *fault, bool intact);
 
 /* Whether the program has a handler of its own for this signal, which contain/ has enclosed. */

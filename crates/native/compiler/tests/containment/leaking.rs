@@ -67,6 +67,33 @@ fn a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone() {
 }
 
 #[test]
+fn a_second_release_is_skipped_even_if_the_blocks_bytes_are_gone() {
+    for way in ["r0", "r1", "r2"] {
+        let mut server = Server::start(&NOTES, &[]);
+        assert_eq!(server.attack(way), ("1\n".into(), How::RanOn), "{way}");
+        server.connect().ask("name the fault");
+        assert_eq!(server.attack(way), ("1\n".into(), How::RanOn), "{way}");
+    }
+}
+
+#[test]
+fn a_function_that_does_more_than_release_its_block_is_not_skipped() {
+    for way in ["r3", "r4"] {
+        assert_eq!(Server::start(&NOTES, &[]).attack(way), ENDED, "{way}");
+    }
+}
+
+#[test]
+fn a_signature_that_names_only_the_site_covers_the_block_and_all_that_it_leads_to() {
+    let mut server = Server::start(&NOTES, &[]);
+    assert_eq!(server.connect().ask("late"), "two sites");
+    server.connect().ask("only the site");
+    assert_eq!(server.connect().ask("late"), "one site");
+    assert_eq!(server.attack("late note").0, "");
+    assert_eq!(server.exit_code(), Some(86));
+}
+
+#[test]
 fn a_second_clean_up_finds_a_freed_array_of_pointers_empty() {
     let mut server = Server::start(&NOTES, &[]);
     assert_eq!(server.attack("empty twice"), ("ok\n".into(), How::RanOn));

@@ -14,6 +14,7 @@ struct account {
 };
 
 extern struct cordon_fault rig_first_fault;
+extern volatile uint64_t rig_latest_site;
 static struct account *volatile account;
 
 static int greet(char *reply) { return sprintf(reply, "hello\n"); }
@@ -42,6 +43,74 @@ static int show(const char *way, char *reply) {
         return account->greet(reply);
     }
     return sprintf(reply, "%s\n", account->name);
+}
+
+static void free_others(size_t bytes) {
+    for (; bytes; bytes -= 1000) {
+        void *volatile other = malloc(1000);
+        free(other);
+    }
+}
+
+/* Uses the account at two sites, and then perhaps its note. That is too old by then to be sure of its bytes. */
+__attribute__((noinline)) static int use_late(const char *way, char *reply) {
+    free_others(48000);
+    save();
+    account->references--;
+    const uint64_t first_site = rig_latest_site;
+    rig_latest_site = 0;
+    account->pin = 0;
+    if (strstr(way, "note")) return sprintf(reply, "%s\n", account->note);
+    return sprintf(reply, rig_latest_site == first_site ? "one site\n" : "two sites\n");
+}
+
+static volatile int releases;
+
+__attribute__((noinline)) void drop(struct account *held) {
+    if (--held->references) return;
+    releases++;
+    free(held);
+}
+
+__attribute__((noinline)) void let_go(struct account *held) {
+    if (__atomic_fetch_sub(&held->references, 1, __ATOMIC_ACQ_REL) != 1) return;
+    releases++;
+    free(held);
+}
+
+__attribute__((noinline)) void destroy_account(struct account *held) {
+    if (!held) return;
+    releases += held->references;
+    free(held);
+}
+
+/* These two free their argument too, but their callers rely on more than that. */
+__attribute__((noinline)) void run_job(struct account *held) {
+    releases += held->references;
+    if (!--held->pin) free(held);
+}
+
+static pthread_mutex_t accounts = PTHREAD_MUTEX_INITIALIZER;
+
+__attribute__((noinline)) void free_locked(struct account *held) {
+    releases += held->references;
+    pthread_mutex_unlock(&accounts);
+    free(held);
+}
+
+/* The block has left every quarantine by its second release. The reply says how many took effect. */
+__attribute__((noinline)) static int release_twice(char way, char *reply) {
+    void (*const ways[])(struct account *) = {drop, let_go, destroy_account, run_job, free_locked};
+    account = malloc(sizeof *account);
+    *account = (struct account){.references = 1, .pin = 1};
+    releases = 0;
+    for (int turn = 0; turn < 2; turn++) {
+        if (ways[way - '0'] == free_locked) pthread_mutex_lock(&accounts);
+        ways[way - '0'](account);
+        if (!turn) free_others(12000000);
+        save();
+    }
+    return sprintf(reply, "%d\n", releases);
 }
 
 /* Says how many of the bytes that it copies are not zero. */
@@ -101,10 +170,13 @@ __attribute__((noinline)) static int empty_twice(char *reply) {
 
 static size_t answer(const char *request, char *reply) {
     if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
+    if (*request == 'o') cordon_arm(&(struct cordon_fault){.kind = CORDON_FREED, .site = rig_first_fault.site}, 1, false);
+    if (*request == 'r') return (size_t)release_twice(request[1], reply);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
     if (*request == 'e') return (size_t)empty_twice(reply);
     if (*request == 'f') return (size_t)free_twice(reply);
     close_account();
+    if (*request == 'l') return (size_t)use_late(request, reply);
     return (size_t)(*request == 's' ? show(request, reply) : sprintf(reply, "ok\n"));
 }
 
