@@ -119,6 +119,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The scout](scout.md): trials that are kept ready, guesses for idle cores, and what a search still costs.
 - [A bound on trials](bound-on-trials.md): why replays alone give none, and what does.
 - [Rewinding](rewinding.md): a trial that borrows a fork's memory.
+- [Sessions' snapshots](session-snapshots.md): trials that begin behind a server's forks and its login.
 - [When work is committed](when-work-commits.md): what a rewind may undo, and what that costs in workers.
 - [Exact stack records](exact-stack-records.md): keeping variables' bounds through jumps, exceptions and coroutines.
 

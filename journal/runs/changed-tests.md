@@ -993,6 +993,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | That test's server spun for 2 billion checked turns, which passed start-up's limit of 60 s of processor time on crowded cores. It now spins for 100 million, and the test expects 15 ms. The threshold of 200 ms is tested in `budget.rs` | **Changed after it failed, and accepted.** The limit that it met was not its subject. It still shows that start-up is measured, though more coarsely |
 | `watch_behind_refused_input.py` and `watch_ignores_restored_feed.py` had their input refused because the host lacked another service's module. A host is now ready service by service, so they hold up a new build of the same service. The first one's control now takes a block by a member in place of a 202, which such a host withholds. What they expect is unchanged | As strict in what they expect. **Looser in their controls:** neither now shows that the host refuses the first input, so both would pass if it stopped refusing. **Mended:** each now asserts that refusal, before its watcher starts and at its end |
 | `a_retired_build_leaves_nothing_large_in_the_code_cache` unpacks its builds itself, since a load no longer does. The planted bug for a missing module follows the line that it changes | As strict |
+
 ## Changes to containment's tests after 0.3.0
 
 | Change | Verdict |
@@ -1202,3 +1203,9 @@ A second reader read these diffs, and did not run them.
 | A machine that the run leaves out is no longer a fault, so its hosts count as late. The run also leaves out the last tenth of the machines if they are slow | Stricter. The run still exits with 2 |
 | A scenario begins once its hosts have started their sandboxes, unless it has `cold_start`, as `many-builds` does | Gentler for an outbreak in a scenario's first seconds, by design: such a one timed the start and not the outbreak |
 | `result.json` describes the last fifty late hosts of an outbreak, and counts the rest by machine | The checks are the same |
+
+## Sessions' snapshots
+
+| Change | Verdict |
+|---|---|
+| `a_server_that_forks_for_each_client_has_ordinary_forks` asserted that no trial was rewound. Such a server's trials now are, so it asserts the opposite, under a new name. Its check for secrets is unchanged | Awaits a second reader |

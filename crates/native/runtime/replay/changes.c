@@ -128,13 +128,26 @@ void note_copy(long original, long copy) {
 
 bool can_spare_file(void) { return table->count < CHANGES_MAX / 8 && table->spare_files_taken < SHARED_FILES_MAX / 2; }
 
+static void copy_table(struct table *to) {
+    to->count = 0;
+    for (const struct change *change; (change = change_at(to->count));) to->changes[to->count++] = *change;
+    memcpy(to->copies, table->copies, (to->copy_count = table->copy_count) * sizeof *table->copies);
+    to->has_links = table->has_links;
+    table = to;
+}
+
 void share_changes(void) {
     if (is_shared()) return;
     const long address = RAW(mmap, NULL, sizeof *table, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     struct table *shared = (struct table *)must(address, "share its files");
     for (size_t at = 0; at < SHARED_FILES_MAX; at++) shared->spare_files[at] = store_file(-1);
-    for (const struct change *change; (change = change_at(shared->count));) shared->changes[shared->count++] = *change;
-    memcpy(shared->copies, table->copies, (shared->copy_count = table->copy_count) * sizeof *table->copies);
-    shared->has_links = table->has_links;
-    table = shared;
+    copy_table(shared);
+}
+
+void keep_changes(void) {
+    struct table *shared = table;
+    if (!is_shared()) return;
+    copy_table(&own_table);
+    for (size_t at = 0; at < SHARED_FILES_MAX; at++) release(shared->spare_files[at]);
+    RAW(munmap, shared, sizeof *shared);
 }

@@ -110,6 +110,7 @@ void move_descriptors(const struct stat *packed, int file) {
 }
 
 void survey_descriptors(int rules) {
+    descriptor_count = watch_count = 0;
     const size_t count = list_numbers("/proc/thread-self/fd", numbers, DESCRIPTORS_MAX);
     for (size_t at = 0; at < count; at++)
         if (numbers[at] != rules && numbers[at] != channel) survey(numbers[at]);

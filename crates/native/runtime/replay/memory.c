@@ -83,6 +83,9 @@ static void make_file_for(uint64_t inode) {
 }
 
 void make_shared_memory_private(void) {
+    /* A session's snapshot finds again whatever it has shared since the first. */
+    for (size_t at = region_count; at--;)
+        if (regions[at].is_shared) regions[at] = regions[--region_count];
     for (const char *line = read_text("/proc/thread-self/maps"); *line; line = strchr(line, '\n') + 1) {
         uint64_t start, end, offset, device, inode;
         next_field(&line, "", 16, &start);

@@ -118,10 +118,11 @@ long signal_thread(long process, int thread, long signal) {
 }
 
 /* In a replay the supervisor allows only signals to the replay's own processes. In start-up nothing
- * watches, so a signal to any other process is dropped. */
+ * watches, so a signal to any other process is dropped. Nothing watches a session's opening either. */
 static long answer_kill(const struct call *call) {
     const long process = real_id((int)call->args[0]);
     if (!replaying && process != RAW(getpid)) return 0;
+    if (opens_session && process != RAW(getpid) && !is_of_replay((int)call->args[0])) return -ENOSYS;
     const long result = call->number == SYS_kill ? RAW(kill, process, call->args[1])
                                                  : signal_thread(process, (int)call->args[1], call->args[2]);
     if (result != -EPERM) return result;

@@ -196,6 +196,7 @@ struct virtual_socket {
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
     bool datagrams, is_accepted;
+    uint16_t back_end; /* Which of the build's back ends it has dialled, from 1. Otherwise it is 0. */
     struct address bound, peer;
     struct bytes notes;
     uint32_t noted_peer; /* For a datagram socket, the sender whom the notes describe. */
@@ -220,6 +221,8 @@ long fail_if_reset(long descriptor, long received);
 struct bytes note_of(const struct virtual_socket *connection, enum cordon_note_kind kind);
 /* Gives `socket` a new pair of kernel sockets, and returns the server's end. */
 long open_socket(struct virtual_socket *socket, int flags);
+/* Whether this process has a client's connection open. */
+bool holds_client(void);
 /* Tells the supervisor of the listeners, in the order of their making. */
 void announce_listeners(void);
 /* Tells the supervisor, if `descriptor` takes clients and start-up is about to wait for it. */
@@ -325,6 +328,8 @@ void show_first_identity(struct stat *status);
 bool can_spare_file(void);
 /* Lets the processes that this replay is about to fork see each other's changes. */
 void share_changes(void);
+/* Undoes that, for a process that is about to be left alone. */
+void keep_changes(void);
 
 /* ---- watches.c */
 
@@ -381,7 +386,7 @@ void imagine_taken(const char *path, bool is_folder);
 /* The inode of the pipe that takes what start-up prints. */
 extern uint64_t output_inode;
 
-/* Runs once, in the snapshot. It leaves out the library's `rules` and `channel`. */
+/* Runs in each snapshot. It leaves out the library's `rules` and `channel`. */
 void survey_descriptors(int rules);
 void renew_descriptors(void);
 /* Returns a new descriptor of the library's for an open file in memory, or a negative number. */
@@ -408,6 +413,8 @@ long current_thread_id(long thread);
 /* ---- snapshot.c */
 
 void prepare_snapshot(int landlock_rules);
+/* Whether this process belongs to a replay that is not confined, because it may become a session's snapshot. */
+extern bool opens_session;
 
 /* ---- rewinding.c */
 
@@ -415,6 +422,8 @@ void prepare_snapshot(int landlock_rules);
 void prepare_rewinding(void);
 /* Says whether the snapshot's next fork inherits the copies of its pages, which are made when the first is to. */
 void offer_copies(bool is_offered);
+/* For a fork that was not offered them, and may need its own. */
+void forget_copies(void);
 /* Returns in a new process for each trial, with its channel and its world. The memory is then as it was at this call. */
 const int *await_trial(void);
 

@@ -274,6 +274,8 @@ void offer_copies(bool is_offered) {
     if (self) RAW(madvise, self, sizeof *self, is_offered ? MADV_DOFORK : MADV_DONTFORK);
 }
 
+void forget_copies(void) { self = NULL; }
+
 void prepare_rewinding(void) {
     require(self ? RAW(madvise, self, sizeof *self, MADV_DONTFORK) : -ENOMEM);
     self->maps = (int)require(hide(RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY)));

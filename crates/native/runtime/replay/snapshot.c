@@ -15,6 +15,7 @@ enum { UNWATCHED_SECONDS = 30 };
 
 THREAD_LOCAL volatile unsigned wakes;
 
+bool opens_session;
 static int rules;
 static bool freezing;
 static struct {
@@ -49,7 +50,7 @@ static bool fork_replay(uint64_t id, bool rewinds) {
 }
 
 static void leave_snapshot(void) {
-    replaying = true;
+    replaying = true, opens_session = false;
     must(RAW(setpgid, 0, 0), "start a process group");
     must(RAW(prctl, PR_SET_PDEATHSIG, SIGKILL), "follow the snapshot");
     must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
@@ -96,6 +97,24 @@ static void become_replay(const int *received, bool reusable) {
     restrict_calls();
 }
 
+/* It is given only what the server's owner has written, so it is trusted as start-up is. */
+static void become_session(const int *received) {
+    leave_snapshot();
+    take_own_objects(received);
+    renew_shared_memory();
+    announce_listeners();
+    revive_threads();
+    forget_copies();
+    memset(replays, 0, sizeof replays);
+    opens_session = true;
+    tell(MESSAGE_READY, RAW(getpid), 0, -1);
+}
+
+static bool is_whole_session(void) {
+    int threads[2];
+    return opens_session && holds_client() && list_numbers("/proc/self/task", threads, COUNT(threads)) == 1;
+}
+
 /* Returns in each trial. A trial can take its rewinder over, so that is confined as any replay is, and holds nothing
  * of the snapshot's. */
 static void become_rewinder(const int *received) {
@@ -114,13 +133,14 @@ static void become_rewinder(const int *received) {
 static void become_snapshot(void) {
     freezing = true;
     freeze_other_threads();
+    keep_changes();
     make_shared_memory_private();
     survey_descriptors(rules);
     /* A server that ignores SIGCHLD would have the kernel reap the replays. */
     uint64_t server_action[4];
     const uint64_t default_action[4] = {0};
     RAW(rt_sigaction, SIGCHLD, default_action, server_action, sizeof(uint64_t));
-    tell(MESSAGE_FROZEN, RAW(getpid), FOLLOWS_UNKNOWNS | HAS_FULL_MACHINE | CAN_REWIND | HAS_REAL_TLS | has_unknown(), -1);
+    tell(MESSAGE_FROZEN, RAW(getpid), FOLLOWS_UNKNOWNS | HAS_FULL_MACHINE | HAS_SESSIONS | CAN_REWIND | HAS_REAL_TLS | has_unknown(), -1);
     struct message request;
     int received[3];
     while (receive_with(channel, &request, sizeof request, received) > 0) {
@@ -134,6 +154,7 @@ static void become_snapshot(void) {
             if (rewinds) become_rewinder(received);
             RAW(rt_sigaction, SIGCHLD, server_action, NULL, sizeof(uint64_t));
             if (rewinds) tell(MESSAGE_READY, RAW(getpid), 0, -1);
+            else if (request.kind == MESSAGE_FORK_SESSION) become_session(received);
             else become_replay(received, request.kind == MESSAGE_FORK_REUSABLE);
             return;
         }
@@ -149,7 +170,7 @@ static void on_wake(int signal, siginfo_t *info, void *context) {
     wakes++;
     if (!replaying && freezing) freeze_this_thread();
     /* The supervisor asks for a snapshot with `kill`, and wakes threads with `tgkill`. */
-    if (!replaying && info->si_code == SI_USER) become_snapshot();
+    if (info->si_code == SI_USER && (!replaying || is_whole_session())) become_snapshot();
     const uint64_t wake = SIGNAL_BIT(WAKE_SIGNAL);
     while (__atomic_load_n(&world->held, __ATOMIC_ACQUIRE)) RAW(rt_sigtimedwait, &wake, NULL, NULL, sizeof wake);
     drop_locks(false);

@@ -47,7 +47,16 @@ long open_socket(struct virtual_socket *socket, int flags) {
     socket->inode = inode_of(ends[0]);
     tell(MESSAGE_SOCKET, socket->family, socket->inode, ends[1]);
     RAW(close, ends[1]);
+    if (socket->is_accepted || socket->back_end) tell(MESSAGE_RESUMED, socket->back_end, socket->inode, -1);
     return ends[0];
+}
+
+bool holds_client(void) {
+    for (int descriptor = 0; descriptor < SERVER_DESCRIPTORS; descriptor++) {
+        const struct virtual_socket *socket = socket_of(descriptor);
+        if (socket && socket->is_accepted) return true;
+    }
+    return false;
 }
 
 static void announce(const struct virtual_socket *socket) {
@@ -164,6 +173,7 @@ static long answer_connect(const struct call *call) {
     if (socket->peer_port && !socket->datagrams) return -EISCONN;
     const unsigned rehearsed = socket->datagrams ? 0 : rehearsed_back_end((void *)call->args[1], call->args[2]);
     if (rehearsed && !world->dials) {
+        socket->back_end = rehearsed;
         tell(MESSAGE_DIALLED, rehearsed, socket->inode, -1);
         return connect_address(socket, call->args[1], call->args[2]), 0;
     }

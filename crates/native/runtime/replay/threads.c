@@ -30,14 +30,18 @@ static void describe(struct thread *thread) {
 
 void freeze_other_threads(void) {
     static int ids[THREADS_MAX];
-    describe(&threads[thread_count++]);
+    /* In a session's snapshot, the C library may still have the id from before the first. */
+    const long first_id = threads[0].id == RAW(gettid) ? threads[0].id_in_start_up : RAW(gettid);
+    thread_count = 1, frozen_count = 0;
+    describe(&threads[0]);
+    threads[0].id_in_start_up = first_id;
     const size_t count = list_numbers("/proc/self/task", ids, THREADS_MAX);
     unsigned asked = 0;
     for (size_t at = 0; at < count; at++) {
         char path[64];
         /* A main thread that has called `pthread_exit` is still listed, but takes no signal. */
         const bool ended = strstr(read_text(strcat(numbered(path, "/proc/self/task/", ids[at]), "/stat")), ") Z ");
-        if (!ended && ids[at] != threads[0].id_in_start_up) asked += !RAW(tgkill, RAW(getpid), ids[at], WAKE_SIGNAL);
+        if (!ended && ids[at] != RAW(gettid)) asked += !RAW(tgkill, RAW(getpid), ids[at], WAKE_SIGNAL);
     }
     unsigned frozen;
     while ((frozen = __atomic_load_n(&frozen_count, __ATOMIC_ACQUIRE)) < asked)

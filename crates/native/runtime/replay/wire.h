@@ -43,19 +43,22 @@ enum message_kind {
                                  * and 3 if it needs the name to be free. */
     /* From the supervisor. The new process takes MESSAGE_FORK in its turn, for one trial at a time. */
     MESSAGE_FORK_REWINDER = 22,
+    /* The same, for a fork that gets only trusted input and is not confined. One of its processes becomes a snapshot. */
+    MESSAGE_FORK_SESSION = 23,
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
     MESSAGE_REFUSED = 32,   /* The system call `number` has failed, where a real machine might have made it. */
     MESSAGE_NO_HANDSHAKE = 40, /* A renegotiation has been left out. */
     MESSAGE_OUTPUT = 41,       /* Carries the pipe that takes what a replay prints, for a build's messages. */
+    MESSAGE_RESUMED = 42,      /* The socket `id` is a session's client, or leads to the build's back end `number`. */
 };
 
 /* The `id` of MESSAGE_REFUSED, if this host has no room just now. */
 enum { REFUSED_BY_HOST = 1 };
 
 /* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
-enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4, CAN_REWIND = 64, HAS_REAL_TLS = 128 };
+enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4, HAS_SESSIONS = 32, CAN_REWIND = 64, HAS_REAL_TLS = 128 };
 
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use cordon_native::{Abstention, Event, Transcript, Verdict};
 
 use crate::Sandbox;
-use crate::sandbox::{Ending, Played, Rewinder, Rewinders, TrialKey, shortages};
+use crate::sandbox::{Ending, Played, Rewinder, Rewinders, Shortcut, TrialKey, shortages};
 
 /// The most cores that all searches use together. Few rounds could keep more busy.
 static CORES: LazyLock<usize> =
@@ -25,6 +25,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(10);
 /// Where a trial is played, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
+    /// In a session's snapshot if the fault comes there, because the search has yet to find it.
+    First,
     /// In a rewinder if there is one, because the search has asked for it.
     Wanted,
     /// The same, because the search may ask for it soon.
@@ -88,7 +90,10 @@ impl Job {
         let Self { key, transcript, ending, cpu, purpose } = self;
         let rewinder = rewinder.filter(|_| purpose != Purpose::Check);
         let (began, before) = (Instant::now(), shortages());
-        let (verdict, progress) = sandbox.replay_with_progress(&transcript, ending, cpu, rewinder);
+        let otherwise =
+            if purpose == Purpose::First { Shortcut::ForFault } else { Shortcut::Never };
+        let shortcut = rewinder.map_or(otherwise, Shortcut::Rewinder);
+        let (verdict, progress) = sandbox.replay_with_progress(&transcript, ending, cpu, shortcut);
         let had_room =
             shortages() == before && verdict != Verdict::Abstained(Abstention::Unavailable);
         let played = Played { began, cpu, may_be_rewound: rewinder.is_some(), verdict, progress };

@@ -4,6 +4,7 @@
 //! real password stays behind even though the live server needed it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, Event, Transcript, Verdict};
@@ -12,7 +13,7 @@ use super::pieces::is_text;
 use super::replays::IsWanted;
 use super::{Clients, last_client};
 use crate::Sandbox;
-use crate::sandbox::Ending;
+use crate::sandbox::{Ending, Shortcut};
 
 const TRIAL_PROCESSOR: Duration = Duration::from_secs(1);
 /// A hasty search tries so many of a session's last reads after a login, and any other so many from either end.
@@ -47,9 +48,9 @@ pub(super) fn recast(
         forget_start_up(&mut recording.events);
     }
     let logins = bundle.manifest.chosen().map_or(0, |it| it.logins.len());
-    let reproduces = |events: &Vec<Event>| {
+    let reproduces = |events: &Vec<Event>, shortcut| {
         let trial = Transcript { events: [&files[..], events].concat(), ..Transcript::default() };
-        match sandbox.replay_with_progress(&trial, Ending::Usual, TRIAL_PROCESSOR, None).0 {
+        match sandbox.replay_with_progress(&trial, Ending::Usual, TRIAL_PROCESSOR, shortcut).0 {
             Verdict::Faulted(faults) => faults.iter().any(is_wanted),
             Verdict::Clean => false,
             Verdict::Abstained(why) => why == Abstention::Unavailable,
@@ -61,8 +62,16 @@ pub(super) fn recast(
         // A fault that needs no login must not wait for the others, nor lose its search's time to them.
         let likeliest = Vec::from_iter(sessions.by_ref().take(logins));
         let until = Instant::now() + deadline.saturating_duration_since(Instant::now()) / 2;
-        let sessions = likeliest.into_iter().chain([own]).chain(sessions);
-        if let Some(events) = sessions.take_while(|_| Instant::now() < until).find(reproduces) {
+        let first = |all: &mut dyn Iterator<Item = Vec<Event>>, shortcut| {
+            all.take_while(|_| Instant::now() < until).find(|it| reproduces(it, shortcut))
+        };
+        let quick = self::sessions(own.clone(), logins, Clients::Last).map(from_login_on);
+        let may_be_quick = !sandbox.trials().distrusts_rewinding.load(Relaxed);
+        let mut local = own.clone();
+        local.retain(|it| it.note_kind() != Some(Event::ORIGIN_NOTE));
+        let found = first(&mut quick.chain([local]).filter(|_| may_be_quick), Shortcut::Alone);
+        let mut sessions = likeliest.into_iter().chain([own]).chain(sessions);
+        if let Some(events) = found.or_else(|| first(&mut sessions, Shortcut::Never)) {
             recording = Transcript { events, ..Transcript::default() };
         }
     }
@@ -82,6 +91,19 @@ fn forget_start_up(events: &mut Vec<Event>) {
     for number in events.iter_mut().filter_map(Event::connection_mut) {
         *number = *numbers.get(number).unwrap_or(number);
     }
+}
+
+/// Leaves out a handshake and all before it, since the build's account may need none.
+fn from_login_on(mut events: Vec<Event>) -> Vec<Event> {
+    let opening = events.iter().position(|it| matches!(it, Event::Open { .. }));
+    let login = events.iter().position(|it| it.note_kind() == Some(Event::LOGIN_NOTE));
+    if let Some((opening, login)) = opening.zip(login) {
+        events.drain(opening + 1..login);
+        if let Event::Open { tls, .. } = &mut events[opening] {
+            *tls = false;
+        }
+    }
+    events
 }
 
 /// One client's events, with each login in the place of more and more of its input. The likeliest come first.

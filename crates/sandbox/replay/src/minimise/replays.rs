@@ -14,7 +14,7 @@ use super::GaveUp;
 use super::draft::Kept;
 use super::players::{Done, Job, Players, Purpose};
 use crate::Sandbox;
-use crate::sandbox::{Ending, Played, Progress, Rewinders, TrialKey};
+use crate::sandbox::{Ending, Opening, Played, Progress, Rewinders, TrialKey};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
@@ -55,6 +55,7 @@ pub(super) struct Shown {
     /// How far outside its object the fault reached.
     pub overrun_bytes: u64,
     pub has_forked: bool,
+    pub opening: Option<Opening>,
 }
 
 pub(super) enum Outcome {
@@ -117,8 +118,8 @@ impl<'a> Replays<'a> {
     where
         'a: 'scope,
     {
-        let may_rewind = self.trusts_rewinding() && !first.has_forked;
-        let rewinders = self.sandbox.rewinders().filter(|_| may_rewind).map(Arc::new);
+        let may_rewind = self.trusts_rewinding() && (!first.has_forked || first.opening.is_some());
+        let rewinders = self.sandbox.rewinders(first.opening).filter(|_| may_rewind).map(Arc::new);
         self.players.replace(Players::start(scope, self.sandbox, rewinders.as_ref()));
         self.rewinders.replace(rewinders);
     }
@@ -129,11 +130,12 @@ impl<'a> Replays<'a> {
         bundle.is_worker() || !bundle.manifest.additions.customer_files.is_empty()
     }
 
-    /// Plays a trial that no later one repeats, in an ordinary fork, and cuts it short at the deadline.
+    /// Plays a trial that no later one repeats, in no rewinder, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);
         self.count_round();
-        let done = Job { cpu, ..self.job(trial, Purpose::Wanted) }.play(self.sandbox, None);
+        let purpose = if self.trusts_rewinding() { Purpose::First } else { Purpose::Wanted };
+        let done = Job { cpu, ..self.job(trial, purpose) }.play(self.sandbox, None);
         self.note_time(&done);
         match self.judge(done.played, trial)? {
             Outcome::ExhaustedAt(_) if cpu < REPLAY_PROCESSOR_MAX => Err(GaveUp),
@@ -398,8 +400,11 @@ impl<'a> Replays<'a> {
     }
 
     fn judge(&self, played: Played, Trial { positions, .. }: &Trial) -> Result<Outcome, GaveUp> {
-        let Played { verdict, progress: Progress { played, answered, has_forked, .. }, .. } =
-            played;
+        let Played {
+            verdict,
+            progress: Progress { played, answered, has_forked, opening, .. },
+            ..
+        } = played;
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
@@ -410,6 +415,7 @@ impl<'a> Replays<'a> {
                     answered: answered.into_iter().map(|nth| positions[nth]).collect(),
                     overrun_bytes: extents.max().unwrap_or(0),
                     has_forked,
+                    opening,
                 })
             }
             Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),

@@ -13,7 +13,7 @@ use cordon_native::{BugName, Class, Event, Transcript};
 use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, names_a_thread, of_kind};
 use super::player::{Ending, lingering};
 use super::renaming::{MADE_UP, renamings};
-use super::rewinding::Rewinder;
+use super::sessions::Shortcut;
 use super::snapshot::Conditions;
 use super::watch::Passes;
 use super::{Outcome, Sandbox, Snapshot};
@@ -39,7 +39,7 @@ pub(super) struct Inquiry<'a> {
     pub ending: Ending,
     pub cpu: Duration,
     pub passes: Option<Passes>,
-    pub rewinder: Option<&'a Rewinder>,
+    pub shortcut: Shortcut<'a>,
 }
 
 impl Inquiry<'_> {
@@ -256,8 +256,13 @@ impl Inquiry<'_> {
         transcript: &Transcript,
         imagined: &[&str],
     ) -> io::Result<Outcome> {
-        let passes = self.passes.clone();
-        snapshot.replay_with(transcript, self.ending, self.cpu, passes, imagined, self.rewinder)
+        let play = |it: &Snapshot| {
+            let (passes, rewinder) = (self.passes.clone(), self.shortcut.rewinder());
+            it.replay_with(transcript, self.ending, self.cpu, passes, imagined, rewinder)
+        };
+        let is_twin = !std::ptr::eq(snapshot, self.snapshot);
+        let shortcut = if is_twin { Shortcut::Never } else { self.shortcut };
+        shortcut.take(snapshot, transcript, play).map_or_else(|| play(snapshot), Ok)
     }
 
     fn names(&self, outcome: &Outcome) -> Vec<BugName> {

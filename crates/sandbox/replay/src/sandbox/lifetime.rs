@@ -67,7 +67,10 @@ impl Sandbox {
         let shared = &self.0;
         shared.state().keep = Some(level);
         if level >= Keep::Program {
-            shared.running_snapshot()?;
+            let snapshot = shared.running_snapshot()?;
+            if level == Keep::Fork {
+                snapshot.prepare_sessions();
+            }
             return Ok(());
         }
         let mut state = shared.state();

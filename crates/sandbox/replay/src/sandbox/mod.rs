@@ -26,6 +26,7 @@ mod renaming;
 mod requests;
 mod rewinding;
 mod routing;
+mod sessions;
 mod snapshot;
 mod start_up;
 mod supplies;
@@ -59,6 +60,7 @@ pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
 pub(crate) use rewinding::{Rewinder, Rewinders};
+pub(crate) use sessions::{Opening, Shortcut};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
 pub(crate) use start_up::with_output;
 pub use tls::AnyServer;
@@ -201,7 +203,9 @@ impl Sandbox {
     /// are costs that load does not change.
     pub fn forks_and_rewound(&self) -> [u64; 2] {
         let count = |it: &Snapshot| [&it.forks, &it.rewound].map(|it| it.load(Ordering::Relaxed));
-        self.0.state().snapshot.as_deref().map(count).unwrap_or_default()
+        let whole = self.0.state().snapshot.clone();
+        let all = whole.iter().flat_map(|it| it.sessions.made()).chain(whole.clone());
+        all.map(|it| count(&it)).fold([0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]])
     }
 
     /// How many times its searches have had to wait for replays. No number of cores could make that fewer.
@@ -236,7 +240,7 @@ impl Sandbox {
             Verdict::Clean | Verdict::Abstained(_) => false,
         };
         let ask = |it: &Inquiry| it.outcome_unless(has_claimed);
-        self.judge_if_any(self.inquire(transcript, Ending::Usual, cpu, None, ask))
+        self.judge_if_any(self.inquire(transcript, Ending::Usual, cpu, Shortcut::Never, ask))
     }
 
     /// Like [`Sandbox::judge`], with every faulting write going ahead. The later faults may be the doing of the earlier.
@@ -255,12 +259,12 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
-        rewinder: Option<&Rewinder>,
+        shortcut: Shortcut,
     ) -> (Verdict, Progress) {
         // A verdict has far accesses alone only if its replay is finished.
         let is_enough = |it: &Outcome| !it.heard.faults.iter().any(|fault| fault.far);
         let ask = |it: &Inquiry| it.outcome_unless(|it| ending == Ending::Abrupt || is_enough(it));
-        let Some(outcome) = self.inquire(transcript, ending, cpu, rewinder, ask) else {
+        let Some(outcome) = self.inquire(transcript, ending, cpu, shortcut, ask) else {
             return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
@@ -275,9 +279,9 @@ impl Sandbox {
     }
 
     /// Returns `None` unless the server is running, and its build's library can rewind.
-    pub(crate) fn rewinders(&self) -> Option<Rewinders> {
-        let snapshot = self.0.state().snapshot.clone().filter(|it| it.can_rewind);
-        snapshot.map(Rewinders::new)
+    pub(crate) fn rewinders(&self, opening: Option<Opening>) -> Option<Rewinders> {
+        let whole = self.0.state().snapshot.clone().filter(|it| it.can_rewind)?;
+        opening.map_or(Some(whole.clone()), |it| whole.session(it)).map(Rewinders::new)
     }
 
     pub(crate) fn trials(&self) -> &Trials {
@@ -290,7 +294,7 @@ impl Sandbox {
     }
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        self.inquire(transcript, Ending::Usual, cpu, None, |it| it.outcome())
+        self.inquire(transcript, Ending::Usual, cpu, Shortcut::Never, |it| it.outcome())
     }
 
     fn inquire(
@@ -298,13 +302,13 @@ impl Sandbox {
         transcript: &Transcript,
         ending: Ending,
         cpu: Duration,
-        rewinder: Option<&Rewinder>,
+        shortcut: Shortcut,
         ask: impl Fn(&Inquiry) -> std::io::Result<Outcome>,
     ) -> Option<Outcome> {
         let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let play = |passes| {
-                ask(&Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinder })
+                ask(&Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, shortcut })
             };
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
@@ -315,7 +319,16 @@ impl Sandbox {
         let sandbox = self.of_program(transcript)?;
         let replay = |snapshot: &Snapshot| {
             let (ending, passes) = (Ending::Usual, Some(Arc::new(|_: &Fault| true) as _));
-            Inquiry { sandbox, snapshot, transcript, ending, cpu, passes, rewinder: None }.outcome()
+            Inquiry {
+                sandbox,
+                snapshot,
+                transcript,
+                ending,
+                cpu,
+                passes,
+                shortcut: Shortcut::Never,
+            }
+            .outcome()
         };
         sandbox.0.with_snapshot(replay).ok()
     }

@@ -100,6 +100,10 @@ pub struct Peers {
     pub dials: VecDeque<(u32, Option<Terms>)>,
     pub handshakes: Handshakes,
     pub understudies: Understudies,
+    /// The client of a session's snapshot, until the transcript opens it.
+    accepted: Option<OwnedFd>,
+    /// The clients that the transcript has opened, and has not closed.
+    opened: BTreeSet<u32>,
     /// Whether the server has sent anything since this was last cleared.
     pub has_answered: bool,
     /// Whether the server has closed a connection with input that it had not read.
@@ -153,16 +157,33 @@ impl Peers {
     /// `rehearsed` counts the build's own back ends from 1, and is zero for a dial that the transcript has promised.
     pub fn dialled(&mut self, inode: u64, rehearsed: u32) -> io::Result<()> {
         let dial = match rehearsed.checked_sub(1) {
-            Some(nth) => Some((self.understudies.dialled(nth as usize), None)),
+            Some(nth) => Some((self.understudies.dialled(nth as usize, false), None)),
             None => self.dials.pop_front(),
         };
-        let dialled = self.peers.remove(&Key::Socket(inode)).zip(dial);
-        let Some((Peer { socket, unanswered, .. }, (number, terms))) = dialled else {
+        let Some((number, terms)) = dial else {
+            self.peers.remove(&Key::Socket(inode));
             return Ok(());
         };
-        self.insert(Key::Connection(number), socket);
-        self.peers.entry(Key::Connection(number)).and_modify(|peer| peer.unanswered = unanswered);
+        self.lead_to_back_end(inode, number);
         terms.map_or(Ok(()), |terms| self.start_tls(number, &terms))
+    }
+
+    fn lead_to_back_end(&mut self, inode: u64, number: u32) {
+        if let Some(Peer { socket, unanswered, .. }) = self.peers.remove(&Key::Socket(inode)) {
+            self.insert(Key::Connection(number), socket);
+            self.peers.entry(Key::Connection(number)).and_modify(|it| it.unanswered = unanswered);
+        }
+    }
+
+    /// Takes up a connection that a session's snapshot had. `rehearsed` is zero for its client.
+    pub fn resumed(&mut self, inode: u64, rehearsed: u32) {
+        match rehearsed.checked_sub(1) {
+            Some(nth) => {
+                let number = self.understudies.dialled(nth as usize, true);
+                self.lead_to_back_end(inode, number);
+            }
+            None => self.accepted = self.peers.remove(&Key::Socket(inode)).map(|it| it.socket),
+        }
     }
 
     /// The connection's later bytes are encrypted. Nothing happens if it is gone, or has TLS already.
@@ -209,6 +230,11 @@ impl Peers {
     }
 
     pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {
+        self.opened.insert(number);
+        if let Some(socket) = self.accepted.take() {
+            self.insert(Key::Connection(number), socket);
+            return Ok(());
+        }
         let Some(listener) = self.destination(false, position) else { return Ok(()) };
         let (near, far) = pair(SocketType::STREAM)?;
         let is_skipped = tls && self.handshakes.manner == Manner::Skipped;
@@ -258,6 +284,11 @@ impl Peers {
         let (first, last) = (number.unwrap_or(0), number.unwrap_or(u32::MAX));
         let peers = self.peers.range_mut(Key::Connection(first)..=Key::Connection(last));
         peers.for_each(|(_, peer)| peer.closing = true);
+        number.map(|it| self.opened.remove(&it));
+    }
+
+    pub fn has_opened(&self, number: u32) -> bool {
+        self.opened.contains(&number)
     }
 
     pub fn cut_short(&mut self, number: u32) {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use cordon_native::{Clock, Event, Transcript};
 
+use super::sessions::Opening;
 use super::supplies::Supplies;
 use super::tls::{Handshakes, Manner, Terms, is_own_note};
-use super::understudies::Understudies;
 use super::watch::{Stop, TIME_MAX_NS, Watch};
 use super::wire::Word;
 
@@ -57,6 +57,8 @@ pub struct Progress {
     pub has_forked: bool,
     /// The processor time that the input took, in the server and in its supervisor.
     pub processor: Duration,
+    /// What the snapshot had been given, if it was a session's.
+    pub opening: Option<Opening>,
 }
 
 /// What follows a transcript's last event.
@@ -79,37 +81,7 @@ pub fn play(
     progress: &mut Progress,
     outlook: &mut Outlook,
 ) -> Result<(), Stop> {
-    outlook.listeners = watch.peers.positions(&watch.peers.listeners);
-    outlook.datagram_sockets = watch.peers.positions(&watch.peers.datagram_sockets);
-    set_clock(watch, transcript.clock)?;
-    watch.world.set(Word::Dozing, 1)?;
-    if let files @ [_, ..] = &supplies.files(transcript)[..] {
-        watch.world.set_files(files)?;
-    }
-    finish_start_up(watch, supplies, transcript)?;
-    let mut login_processor = SUPPLY_PROCESSOR;
-    for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
-        let position = progress.played;
-        progress.played += events.len();
-        prepare_answers(watch, events)?;
-        outlook.has_sent |= match events[0] {
-            Event::Data { connection, .. } => watch.peers.is_connected(connection),
-            Event::Datagram { .. } => true,
-            _ => false,
-        };
-        deliver(watch, &events[0], &events[1..])?;
-        if let Event::Open { connection, .. } = events[0] {
-            for bytes in supplies.login(&events[1..]) {
-                earn(watch, std::mem::take(&mut login_processor));
-                deliver(watch, &Event::Data { connection, bytes }, &[])?;
-            }
-        }
-        let is_silent =
-            !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
-        progress.answered.extend((!is_silent).then_some(position));
-        outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
-        watch.check_budget_if_due()?;
-    }
+    play_events(watch, supplies, transcript, progress, outlook)?;
     if ending == Ending::Abrupt && watch.world.get(Word::Dozing)? <= 1 {
         return Ok(());
     }
@@ -131,6 +103,50 @@ pub fn play(
     watch.check_whole_budget()
 }
 
+pub fn play_events(
+    watch: &mut Watch,
+    supplies: &Supplies,
+    transcript: &Transcript,
+    progress: &mut Progress,
+    outlook: &mut Outlook,
+) -> Result<(), Stop> {
+    outlook.listeners = watch.peers.positions(&watch.peers.listeners);
+    outlook.datagram_sockets = watch.peers.positions(&watch.peers.datagram_sockets);
+    set_clock(watch, transcript.clock)?;
+    watch.world.set(Word::Dozing, 1)?;
+    if let files @ [_, ..] = &supplies.files(transcript)[..] {
+        watch.world.set_files(files)?;
+    }
+    finish_start_up(watch, supplies, transcript)?;
+    let mut login_processor = SUPPLY_PROCESSOR;
+    let mut has_logged_in = progress.opening.is_some_and(|it| it.login.is_some());
+    for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
+        let position = progress.played;
+        progress.played += events.len();
+        prepare_answers(watch, events)?;
+        outlook.has_sent |= match events[0] {
+            Event::Data { connection, .. } => watch.peers.is_connected(connection),
+            Event::Datagram { .. } => true,
+            _ => false,
+        };
+        deliver(watch, &events[0], &events[1..])?;
+        if let Event::Open { connection, .. } = events[0] {
+            let is_done = std::mem::take(&mut has_logged_in);
+            for bytes in supplies.login(&events[1..]).into_iter().filter(|_| !is_done) {
+                earn(watch, std::mem::take(&mut login_processor));
+                deliver(watch, &Event::Data { connection, bytes }, &[])?;
+                finish_dozing(watch)?;
+            }
+        }
+        let is_silent =
+            !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
+        progress.answered.extend((!is_silent).then_some(position));
+        outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
+        watch.check_budget_if_due()?;
+    }
+    Ok(())
+}
+
 /// The snapshot of a worker that dials as it starts is taken at its first dial, so the rest of start-up runs in each replay.
 /// That is not the input's doing.
 fn finish_start_up(
@@ -142,13 +158,23 @@ fn finish_start_up(
         return Ok(());
     }
     earn(watch, SUPPLY_PROCESSOR);
-    watch.peers.understudies = Understudies::new(supplies.back_ends.clone());
+    watch.peers.understudies.back_ends = supplies.back_ends.clone();
     watch.settle()?;
     watch.world.set_rehearsed()?;
     watch.wake_all()?;
     flush(watch)?;
     watch.peers.understudies.give_way(transcript);
     watch.peers.has_answered = false;
+    Ok(())
+}
+
+/// A server may sleep to hide how long it took to check a login, and a client would wait for that.
+fn finish_dozing(watch: &mut Watch) -> Result<(), Stop> {
+    for step_ms in LINGER_MS {
+        if watch.world.get(Word::Dozing)? > 1 {
+            linger(watch, &[step_ms])?;
+        }
+    }
     Ok(())
 }
 
@@ -219,6 +245,9 @@ fn deliver(watch: &mut Watch, event: &Event, notes: &[Event]) -> Result<(), Stop
         {
             greet(watch, *connection, notes)?;
         }
+        // The server has hung up before the handshake.
+        Event::Open { connection, tls: true, .. }
+            if manner != Manner::Skipped && watch.peers.has_opened(*connection) => {}
         Event::Open { connection, listener, tls } => {
             watch.peers.open(*connection, *listener, *tls)?;
             watch.peers.handshakes.has_greeted |= *tls && manner == Manner::AsRecorded;

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Event, Transcript, Verdict};
 
 use super::player::{Ending, Outlook, lingering};
+use super::sessions::Shortcut;
 use super::{End, Judged, Lack, Outcome, Sandbox, Snapshot, Stop, at_least, judge};
 use crate::Bundle;
 use crate::bundle::TLS_HANDSHAKE;
@@ -178,7 +179,7 @@ impl Sandbox {
             None => judge(bundle, outcome),
         };
         let replay = |it: &Transcript| {
-            self.inquire(it, Ending::Usual, cpu, None, |it| it.outcome_for_guard())
+            self.inquire(it, Ending::Usual, cpu, Shortcut::Never, |it| it.outcome_for_guard())
         };
         match self.judge_readings(request, replay, judge, |it| !self.is_lifted(it)) {
             // A real server has other accounts and customers' files, and passes requests on to its other programs.

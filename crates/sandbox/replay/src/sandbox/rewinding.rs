@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::consent::Consent;
+use super::sessions::Opening;
 use super::snapshot::{Fork, Outcome, Snapshot, budget};
 use super::tasks::{Tasks, children_of, processor_time_of, signal};
 use super::watch::{Budget, Stop, Watch};
@@ -80,6 +81,10 @@ impl Rewinders {
 impl Rewinder {
     pub fn new(all: Arc<Rewinders>) -> Self {
         Self { all, process: RefCell::default() }
+    }
+
+    pub(super) fn opening(&self) -> Option<Opening> {
+        self.all.snapshot.opening()
     }
 
     pub fn has_played(&self) -> bool {

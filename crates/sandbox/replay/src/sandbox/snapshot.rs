@@ -19,6 +19,7 @@ use super::lacks::{KnownFolders, Lacks, MEMORY};
 use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
 use super::rewinding::Rewinder;
+use super::sessions::{Opening, Sessions};
 use super::start_up::{self, LeftOut};
 use super::supplies::Supplies;
 use super::tasks::{Tasks, own_time, set_group_niceness, signal};
@@ -103,10 +104,10 @@ pub struct Snapshot {
     niceness: AtomicI32,
     pub(super) reuse: Mutex<Reuse>,
     harness: Option<Arc<Harness>>,
-    supplies: Supplies,
+    pub(super) supplies: Supplies,
     pub uptime_ns: u64,
     /// The uptime until which a replay is still starting.
-    listening_ns: u64,
+    pub(super) listening_ns: u64,
     pub cost: Cost,
     /// The memory of a harness that has one thread. Its forks need no look through `/proc` before their input.
     pub lone_bytes: Option<u64>,
@@ -117,6 +118,8 @@ pub struct Snapshot {
     pub has_full_machine: bool,
     has_real_tls: bool,
     pub(super) can_rewind: bool,
+    pub(super) has_sessions: bool,
+    pub(super) sessions: Sessions,
     pub unknown_paths: BTreeSet<String>,
     pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
@@ -124,9 +127,15 @@ pub struct Snapshot {
     pub(super) twins: Mutex<BTreeMap<String, Option<Arc<Snapshot>>>>,
     pub refused: Option<u32>,
     pub left_out: Option<LeftOut>,
+    maker: Maker,
+    files: Arc<Files>,
+}
+
+enum Maker {
     /// The first process. When its channel closes, it kills all the others and exits.
-    keeper: Child,
-    files: Files,
+    Keeper(Child),
+    /// A fork of the whole server's snapshot, with the channel on which that ends it.
+    Session { whole: Channel, id: u64, group: i32, opening: Opening },
 }
 
 struct Files {
@@ -199,6 +208,32 @@ impl Snapshot {
             });
         // The program may fail before the library can start the keeper.
         let left_out = left_out.inspect_err(|_| signal(-first, libc::SIGKILL))?;
+        let (files, supplies) = (Arc::new(files), Supplies::of(bundle));
+        let mut snapshot = Self::frozen(watch, Maker::Keeper(keeper), files, supplies)?;
+        (snapshot.listening_ns, snapshot.left_out) = (early.listening_ns, left_out);
+        Ok(snapshot)
+    }
+
+    /// The snapshot that a process of the fork `id` has become. It ends with this one, if not before.
+    pub(super) fn of_session(
+        &self,
+        mut watch: Watch,
+        id: u64,
+        group: i32,
+        opening: Opening,
+    ) -> io::Result<Self> {
+        watch.heard.lone_process = None;
+        let whole = Channel(self.channel.0.try_clone()?);
+        let maker = Maker::Session { whole, id, group, opening };
+        Self::frozen(watch, maker, self.files.clone(), self.supplies.clone())
+    }
+
+    fn frozen(
+        mut watch: Watch,
+        maker: Maker,
+        files: Arc<Files>,
+        supplies: Supplies,
+    ) -> io::Result<Self> {
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
             cost: Cost::of(&mut watch.tasks),
@@ -213,8 +248,8 @@ impl Snapshot {
             niceness: AtomicI32::new(i32::MAX),
             forks: AtomicU64::new(0),
             rewound: AtomicU64::new(0),
-            listening_ns: early.listening_ns,
-            left_out,
+            listening_ns: 0,
+            left_out: None,
             start_up_faults: watch.heard.faults,
             has_unknown: watch.heard.has_unknown,
             follows_unknowns: watch.heard.follows_unknowns,
@@ -226,18 +261,28 @@ impl Snapshot {
             lacks: watch.heard.lacks,
             twins: Mutex::default(),
             refused: watch.heard.refused,
+            has_sessions: watch.heard.has_sessions && watch.harness.is_none(),
+            sessions: Sessions::default(),
             harness: watch.harness,
-            supplies: Supplies::of(&bundle.manifest),
-            keeper,
+            supplies,
+            maker,
             files,
         })
+    }
+
+    pub(super) fn opening(&self) -> Option<Opening> {
+        if let Maker::Session { opening, .. } = self.maker { Some(opening) } else { None }
     }
 
     /// Raises the snapshot's priority to the calling thread's, and returns that thread's niceness.
     pub(super) fn keep_up_with_caller(&self) -> io::Result<i32> {
         let niceness = getpriority_process(None)?;
         if self.niceness.fetch_min(niceness, Ordering::Relaxed) > niceness {
-            set_group_niceness(self.keeper.id(), niceness);
+            let group = match &self.maker {
+                Maker::Keeper(keeper) => keeper.id(),
+                Maker::Session { group, .. } => *group,
+            };
+            set_group_niceness(group, niceness);
         }
         Ok(niceness)
     }
@@ -275,6 +320,7 @@ impl Snapshot {
     pub fn arm(&self, names: &[BugName]) -> io::Result<()> {
         let mut spares = self.spares();
         self.channel.send(Kind::Arm, 0, &[World::with_names(names)?.0.as_fd()])?;
+        self.sessions.arm(names);
         self.retire_reusable(self.forks.load(Ordering::Relaxed))?;
         spares.drain(..).try_for_each(|stale| self.end(stale.id))
     }
@@ -308,7 +354,7 @@ impl Snapshot {
     ) -> io::Result<Outcome> {
         let play = |manner| {
             self.in_fork(processor, rewinder, |watch, Outcome { progress, outlook, .. }| {
-                watch.peers.handshakes.manner = manner;
+                (watch.peers.handshakes.manner, progress.opening) = (manner, self.opening());
                 if passes.is_some() {
                     watch.passes.clone_from(&passes);
                     watch.world.set(Word::ModeAndGuess, Mode::PastWrites as u64)?;
@@ -363,7 +409,11 @@ impl Snapshot {
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
         let first = self.in_one_fork(processor, rewinder, &play)?;
-        let has_ended = matches!(first.stop, Some(Stop::Ended | Stop::Failed(_)));
+        let has_ended = match first.stop {
+            // A session's process exits when it has done with its client.
+            Some(Stop::Ended) => self.opening().is_none(),
+            ref stop => matches!(stop, Some(Stop::Failed(_))),
+        };
         if has_ended && !first.heard.has_met_limit() {
             self.in_one_fork(processor, rewinder, &play)
         } else {
@@ -455,6 +505,9 @@ impl Drop for Snapshot {
     fn drop(&mut self) {
         // Closing would not do while a child that another thread is starting has a copy of the channel.
         _ = rustix::net::shutdown(&self.channel.0, rustix::net::Shutdown::Both);
+        if let Maker::Session { whole, id, .. } = &self.maker {
+            _ = whole.send(Kind::End, *id, &[]);
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::{BufMut, Bytes};
 use cordon_native::customers::CustomerFiles;
 use cordon_native::{Event, Transcript};
 
-use crate::bundle::Manifest;
+use crate::Bundle;
 use crate::rehearsal::BackEnd;
 
 /// Any further file stays missing.
@@ -18,21 +18,31 @@ const FILES_BYTES_MAX: usize = 4 << 20;
 const PATH_BYTES_MAX: usize = 1024;
 const NATIVE_CODE: &[u8] = b"\x7fELF";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Supplies {
+    /// Whether each replay does some of the program's start-up.
+    pub is_of_worker: bool,
     pub back_ends: Arc<[BackEnd]>,
     logins: Vec<Bytes>,
     customer_files: Vec<CustomerFiles>,
 }
 
 impl Supplies {
-    pub fn of(manifest: &Manifest) -> Self {
-        let Some(program) = manifest.chosen() else { return Self::default() };
+    pub fn of(bundle: &Bundle) -> Self {
+        let (manifest, is_of_worker) = (&bundle.manifest, bundle.is_worker());
+        let Some(program) = manifest.chosen() else {
+            return Self { is_of_worker, ..Self::default() };
+        };
         Self {
+            is_of_worker,
             back_ends: program.back_ends.as_slice().into(),
             logins: program.logins.iter().cloned().map(Bytes::from).collect(),
             customer_files: manifest.additions.customer_files.clone(),
         }
+    }
+
+    pub fn login_count(&self) -> usize {
+        self.logins.len()
     }
 
     /// The messages of the login that these notes ask for. A server may refuse lines that come before their turn.

@@ -13,7 +13,7 @@ const ANSWERS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Understudies {
-    back_ends: Arc<[BackEnd]>,
+    pub back_ends: Arc<[BackEnd]>,
     /// The back end of each connection that they answer, and whether it has greeted.
     parts: BTreeMap<u32, (usize, bool)>,
     dials: u16,
@@ -21,15 +21,11 @@ pub struct Understudies {
 }
 
 impl Understudies {
-    pub fn new(back_ends: Arc<[BackEnd]>) -> Self {
-        Self { back_ends, ..Self::default() }
-    }
-
     /// Returns the number of a new connection to the `nth` back end.
-    pub fn dialled(&mut self, nth: usize) -> u32 {
+    pub fn dialled(&mut self, nth: usize, has_greeted: bool) -> u32 {
         let number = Event::FIRST_OF_START_UP + u32::from(self.dials);
         self.dials = self.dials.wrapping_add(1);
-        self.parts.insert(number, (nth, false));
+        self.parts.insert(number, (nth, has_greeted));
         number
     }
 

@@ -16,8 +16,8 @@ use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{
-    Answer, CAN_REWIND, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_UNKNOWN,
-    Kind, Message, NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
+    Answer, CAN_REWIND, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_SESSIONS,
+    HAS_UNKNOWN, Kind, Message, NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
 };
 use crate::Harness;
 
@@ -116,6 +116,7 @@ pub struct Heard {
     pub has_full_machine: bool,
     pub has_real_tls: bool,
     pub can_rewind: bool,
+    pub has_sessions: bool,
     /// The process that says that it is a rewinder's trial, and is ready.
     pub trial: Option<i32>,
     /// The process of a harness that has made no thread or child, and so has frozen itself.
@@ -457,6 +458,7 @@ impl Watch {
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id, number)?,
+            (Kind::Resumed, _) if trusted => self.peers.resumed(id, number),
             (Kind::Output, Some(pipe)) if trusted => self.output = Some(pipe.into()),
             (Kind::NoHandshake, _) => self.peers.handshakes.has_stood_in = true,
             (Kind::Refused, _) if id == REFUSED_BY_HOST => {
@@ -495,6 +497,7 @@ impl Watch {
                 self.heard.has_full_machine = id as u8 & HAS_FULL_MACHINE != 0;
                 self.heard.has_real_tls = id as u8 & HAS_REAL_TLS != 0;
                 self.heard.can_rewind = id as u8 & CAN_REWIND != 0;
+                self.heard.has_sessions = id as u8 & HAS_SESSIONS != 0;
                 self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
             }
             (Kind::Ready, _) if trusted && self.consent.is_some() => {

@@ -51,11 +51,13 @@ pub enum Kind {
     Answer,
     Missing,
     ForkRewinder,
+    ForkSession,
     Crashing = 30,
     Recovered,
     Refused,
     NoHandshake = 40,
     Output,
+    Resumed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -84,6 +86,7 @@ pub const NEEDS_FREE_NAME: u32 = 3;
 pub const HAS_UNKNOWN: u8 = 1;
 pub const FOLLOWS_UNKNOWNS: u8 = 2;
 pub const HAS_FULL_MACHINE: u8 = 4;
+pub const HAS_SESSIONS: u8 = 32;
 pub const CAN_REWIND: u8 = 64;
 pub const HAS_REAL_TLS: u8 = 128;
 

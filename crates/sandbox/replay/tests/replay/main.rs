@@ -11,4 +11,5 @@ mod readings;
 mod searching;
 mod secrets;
 mod servers;
+mod sessions;
 mod tls;

@@ -175,11 +175,11 @@ fn a_search_begins_again_in_forks_if_a_rewound_trial_has_differed() {
 }
 
 #[test]
-fn a_server_that_forks_for_each_client_has_ordinary_forks() {
+fn a_server_that_forks_for_each_client_is_rewound_in_that_process() {
     let server = Running::shaped("forks");
     let lines = String::from_iter((0..30).map(|nth| format!("piece 1 secret{nth}\n")));
     assert!(!has(&evidence(&server, format!("arm\n{lines}heard 30")), "secret"));
-    assert_eq!(server.sandbox.forks_and_rewound()[1], 0);
+    assert!(server.sandbox.forks_and_rewound()[1] > 0);
 }
 
 #[test]

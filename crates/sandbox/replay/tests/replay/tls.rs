@@ -63,3 +63,14 @@ fn plain_text_that_has_lost_its_starttls_is_sent_as_it_is() {
     assert!(server.is_overflow(verdict(&server, &[note(Event::NAME_NOTE, b"app")], "boom")));
     assert_eq!(verdict(&server, &[], "hello"), Verdict::Clean);
 }
+
+#[test]
+fn a_handshake_after_the_server_has_hung_up_is_no_new_client() {
+    let server = Running::shaped("tls");
+    let greet = |connection| Event::Open { connection, listener: 0, tls: true };
+    let faults = |second| {
+        let events = [open(1), data(1, "plain"), greet(second), data(second, "poke 1")];
+        server.functions(&server.sandbox.replay(&transcript(&events), CPU)).len()
+    };
+    assert_eq!([faults(1), faults(2)], [0, 1]);
+}

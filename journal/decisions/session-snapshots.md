@@ -1,0 +1,44 @@
+# A search's trials begin in the session's own process
+
+A fork of the snapshot accepts one client and is sent one of the build's logins, and the process that then holds the connection becomes a second snapshot. A search plays its trials there, in rewinders, and goes back to the whole server for any trial that turns to another process. Evidence is still checked in the whole server, and witnesses and members never use a session.
+
+## The problem
+
+A server that forks was never rewound. Each of PostgreSQL's 170 trials started its helpers and a back end again, and each of sshd's did a key exchange and a login. Both took 4 to 6 s to sign.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Forks that are kept ready behind the login | Reasoned. It hides the first few, but 200 trials still take 8 to 17 s of processor time |
+| Make the helpers' work a part of start-up | Reasoned. A snapshot holds one process, so every helper, and what they share, would have to be copied for each trial. It does nothing for sshd |
+| A snapshot of a whole tree of processes | Reasoned. Each copy would have the wrong parent, so `wait` and `SIGCHLD` would need imitating, and rewinders could not be used |
+| A snapshot behind any unchanged prefix | Rejected. To freeze a process needs `/proc` and free forks, which nothing that has read an attacker's bytes may have |
+| A cheaper login in the recipes | It helps one server, and its owner would have to know |
+| **A snapshot of the one process, behind input that the owner wrote** | Chosen. It is an ordinary snapshot, so forks, rewinders and the supervisor are unchanged |
+
+## The rules
+
+- **An opening** is a listener and perhaps a login. It is made when a search first needs it, or ahead on a host that keeps a fork ready. It is kept only if it has forked, logged in or started a worker.
+- **The session is the youngest process that holds the connection,** if that has one thread.
+- **A fault there is real,** since the other processes might have been paused. A trial with no fault counts only if it has neither written to one of them nor signalled one. Otherwise it is played again in the whole server.
+- **A transcript fits** if it has one client, and no clock, address or random bytes that the opening would have taken.
+- **A login is first tried with no TLS before it.** A handshake's terms are the client's, so no snapshot can follow one. If the account needs TLS, the opening has no login, and each trial does both.
+- **Nobody consents to an opening's calls,** so the library itself refuses a signal to any process that the opening did not make.
+
+## What we guessed wrong
+
+sshd had no session at first. It sleeps for a few milliseconds to hide how long a login took, so the login was not over when the server fell idle. The clock now runs while a login has left a thread asleep, in every replay.
+
+Half of PostgreSQL's first searches then failed their last check, and began again in the whole server. Once that had hung up on a spoiled request for TLS, the transcript's handshake opened a second connection, which a session cannot take. No recording means that, so such a handshake now does nothing.
+
+## Measurements
+
+The example `search` of `cordon-replay` minimised two saved reports of each bug, on four cores of a loaded machine. 10f9e236 was a release build and had one run. This one was a debug build, and had three to five.
+
+| | Before: ms | Processor ms | After: ms | Processor ms |
+|---|---|---|---|---|
+| sshd, before its login | 600 to 659 | 1,850 to 1,910 | 124 to 244 | 340 to 600 |
+| sshd, behind it | 2,729 to 2,892 | 7,680 to 8,160 | 286 to 336 | 650 to 790 |
+| PostgreSQL, before its login | 3,498 to 3,642 | 10,880 to 11,330 | 607 to 748 | 1,640 to 2,010 |
+| PostgreSQL, behind it | 4,375 to 5,249 | 13,710 to 16,570 | 599 to 800 | 1,700 to 2,290 |
