@@ -38,6 +38,9 @@ pub const NICENESS_PER_URGENCY: i32 = 5;
 pub const LIGHT_ENGINE_ONE_IN: u32 = 200;
 pub const LIGHT_ENGINE_BURST: Duration = Duration::from_millis(10);
 
+/// A lone signature's block reaches a host within this time of the signature, even on the far side of the world.
+pub const FOLLOW_UPS_TAKE: Duration = Duration::from_millis(1500);
+
 /// A page of blocks is checked at a niceness this much higher than usual. Each checked page makes more
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate
 /// does not wait behind a catch-up. The check still gets a twenty-fourth of a core beside a busy server.
