@@ -138,7 +138,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-381 | [`accept` never times out in the sandbox](accept-times-out.md) |
 | verdict-382 | [Evidence holds another client's value if the server checks its form](value-of-a-checked-form.md) |
 | verdict-530 | [Evidence holds a silent request that has a checksum](silent-request-with-a-checksum.md) |
-| verdict-531, verdict-532 | [Evidence holds a value behind a long tag, or one whose stand-in is slow](secret-that-counts-as-needed.md) |
 | verdict-450 | [An attack gets no signature if its request calls `shm_open` or `sem_open`](request-opens-shared-memory.md) |
 | verdict-451 | [A harmless request is `unchecked` if it calls `stat` on its log, or `realpath` on a missing path](harmless-look-at-a-missing-path.md) |
 
@@ -882,6 +881,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-520 | [A password that a worker checked as it started went to every host](password-in-a-start-up.md) |
 | sandbox-521, sandbox-522 | [An attack behind a login, in a customer's script or in a second program got no signature](behind-a-login.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
+| verdict-531, verdict-532 | [Evidence holds a value behind a long tag, or one whose stand-in is slow](secret-that-counts-as-needed.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |

@@ -1,6 +1,6 @@
 # Evidence holds a silent request that has a checksum
 
-Ids: verdict-530. Open.
+Ids: verdict-530. Partly fixed.
 
 **Found by** a tester. Release 0.3.0 has it too.
 
@@ -8,8 +8,8 @@ Ids: verdict-530. Open.
 
 **Cause.** No byte of such a request can be overwritten, so it can only be dropped whole. The minimiser drops reads, lines and what lies between replies, and none of those shows where this request ends.
 
-**What is covered.** If the server reads binary input in many small pieces, the minimiser also tries to drop each prefix of them.
+**Fix.** Where a stretch of bytes has had to stay, the search sends all that comes before each offset twice. If the fault still comes, a request ends there, and the pieces between such offsets are dropped as fragments are. That finds a request between two needed ones too. It costs a trial for each offset, up to 1,024.
 
-**A possible fix.** Once a long stretch of original bytes has stayed, try each offset as the start of the read. That takes a trial for each byte, and misses a request that lies between needed bytes.
+**What is left.** No end is found behind a needed request that the server refuses a second time, or beyond those offsets. Only the trial that drops exactly such a request differs from one on an attack with no other request in it, and n bytes have n²/2 ranges. To report nothing when in doubt would leave every attack behind a checksum unsigned.
 
 **Test.** `testing/known-bugs/cases/recordings/silent_request_with_a_checksum.py`.

@@ -1209,3 +1209,10 @@ A second reader read these diffs, and did not run them.
 | Change | Verdict |
 |---|---|
 | `a_server_that_forks_for_each_client_has_ordinary_forks` asserted that no trial was rewound. Such a server's trials now are, so it asserts the opposite, under a new name. Its check for secrets is unchanged | Awaits a second reader |
+
+## Leaks of the search
+
+| Change | Verdict |
+|---|---|
+| The cases of verdict-531 and verdict-532 are marked as fixed | They check the same |
+| The case of verdict-530 asserts what it expected, and expects the same behind a greeting that cannot be repeated | Stricter |

@@ -145,8 +145,6 @@ ROWS_OF = {
     "undo-380": "S4",
     "verdict-382": "S11",
     "verdict-530": "S11",
-    "verdict-531": "S11",
-    "verdict-532": "S11",
     "cc-382": "S1",
     "cc-510": "S1 S2",
     "clients-380": "S7",

@@ -3,7 +3,7 @@
 //!     cargo run --release -p cordon-replay --example search -- SERVICE_DIR FILE...
 //!
 //! `testing/bench/search/record.py` makes the files, and a transcript will do too. With `EVIDENCE=FOLDER`, the evidence is saved there, and with
-//! `TIMELINE=1`, each round and trial is printed.
+//! `TIMELINE=1`, each round and trial is printed. With `BUNDLE=FILE`, the service is packed only once.
 
 use std::error::Error;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,16 @@ fn started(bundle: &Arc<Bundle>, cache: &Path) -> Result<Sandbox, Box<dyn Error>
     Ok(sandbox)
 }
 
+fn packed(service: &Path) -> Result<Vec<u8>, Box<dyn Error>> {
+    let kept = env::var_os("BUNDLE");
+    if let Some(bundle) = kept.as_ref().and_then(|it| fs::read(it).ok()) {
+        return Ok(bundle);
+    }
+    let bundle = build(service)?.bundle;
+    kept.map(|it| fs::write(it, &bundle)).transpose()?;
+    Ok(bundle)
+}
+
 /// A plain transcript stands for a report of its last fault.
 fn report(
     saved: Bytes,
@@ -61,7 +71,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let level = tracing::Level::TRACE;
         tracing_subscriber::fmt().with_max_level(level).with_timer(uptime()).init();
     }
-    let bundle = Arc::new(Bundle::open(build(service)?.bundle.into())?);
+    let bundle = Arc::new(Bundle::open(packed(service)?.into())?);
     let cache = tempfile::tempdir()?;
     drop(started(&bundle, cache.path())?);
     let before = processor_ms()?;

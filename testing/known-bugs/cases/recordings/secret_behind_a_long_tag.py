@@ -2,11 +2,11 @@
 
 Trigger: the value follows the command's three letters with nothing in between.
 Control: it is overwritten if a space follows the command.
-Expected failure: the evidence holds it.
+Before the fix: the evidence held it.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void serve(int client) {
@@ -27,7 +27,7 @@ def keeps_secret(name, command):
     return SECRET not in detector.evidence()
 
 
-@open_bug("verdict-531")
+@fixed_bug("verdict-531")
 def case():
     assert keeps_secret("apart", b"PUT ")
     expect(keeps_secret("joined", b"PUT"), "the value stays on the host")

@@ -2,11 +2,11 @@
 
 Trigger: a token with a row of zeroes takes several seconds, which is longer than a trial may.
 Control: the token is overwritten if that takes no time.
-Expected failure: the evidence holds it.
+Before the fix: the evidence held it.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 void *memmem(const void *, size_t, const void *, size_t);
@@ -30,7 +30,7 @@ def keeps_token(name, turns):
     return not detector.signs(1) or TOKEN not in detector.evidence()
 
 
-@open_bug("verdict-532", alone=True)
+@fixed_bug("verdict-532", alone=True)
 def case():
     assert keeps_token("quick", turns=0)
     expect(keeps_token("slow", turns=10**10), "the token stays on the host")

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cordon_native::{Clock, Event, Transcript};
 
 use super::mask::SECRET_BYTES_MIN;
-use super::pieces::is_text;
+use super::pieces::{is_text, lines};
 use crate::sandbox::is_answer;
 
 /// A shorter pause between two reads may be only the time that a busy server took.
@@ -198,6 +198,22 @@ impl Draft {
         }
     }
 
+    /// Also joins each read that ends inside a word, or inside one of several lines, to the next of those `kept`.
+    pub fn join_cut_text(&mut self, kept: &[usize]) {
+        let is_cut = |at: &usize, next: &usize| {
+            let (read, rest) = (self.contents(*at), self.contents(*next));
+            let is_in_word = [read.last(), rest.first()]
+                .iter()
+                .all(|it| it.is_some_and(u8::is_ascii_alphanumeric));
+            let is_in_line = lines(((*at, 0), &read)).nth(1).is_some() && !read.ends_with(b"\n");
+            self.sends[*at] == self.sends[*next]
+                || (self.runs_on(*at, *next) && (is_in_word || is_in_line))
+        };
+        for text in Vec::from_iter(kept.chunk_by(is_cut)) {
+            text.iter().for_each(|at| self.sends[*at] = self.sends[text[0]]);
+        }
+    }
+
     /// Whether these reads have binary data, and are so many or so small that the server must have chosen where they end.
     fn is_piecemeal(&self, reads: &[usize]) -> bool {
         let reads = Vec::from_iter(reads.iter().filter_map(|at| self.input(*at)));
@@ -214,13 +230,17 @@ impl Draft {
         sends.filter(|it| self.is_piecemeal(it))
     }
 
+    /// Has later cuts remember where those reads end.
+    pub fn note_seams(&mut self, kept: &[usize]) {
+        let lengths = |reads: &[usize]| reads.iter().map(|at| self.contents(*at).len()).collect();
+        let seams = self.piecemeal(kept).map(|reads| (reads[reads.len() - 1], lengths(reads)));
+        self.seams.extend(Vec::from_iter(seams));
+    }
+
     /// Makes the draft hold only what is `kept`, with each event as it is played, and then cut into what `cut` returns.
     /// That is given the bytes of each read, and its seams. The pieces are still played as one.
     pub fn recut(&mut self, kept: &mut Kept, cut: impl Fn(&Bytes, &[usize]) -> Vec<Bytes>) {
-        let lengths = |reads: &[usize]| reads.iter().map(|at| self.contents(*at).len()).collect();
-        let joined = self.piecemeal(kept);
-        let mut seams = self.seams.clone();
-        seams.extend(joined.map(|reads| (reads[reads.len() - 1], lengths(reads))));
+        let mut seams = std::mem::take(&mut self.seams);
         let (Transcript { clock, events }, positions) = self.transcript(kept);
         let (mut pieces, mut sends, mut uncut) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (nth, (event, at)) in events.into_iter().zip(positions).enumerate() {

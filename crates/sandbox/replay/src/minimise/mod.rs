@@ -19,6 +19,7 @@ mod replays;
 mod rounds;
 mod scout;
 mod secrets;
+mod silent;
 mod text;
 mod thin;
 
@@ -26,6 +27,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Instant;
 
+use bytes::Bytes;
 use cordon_native::{BugName, Class, Clock, Event, Fault, Transcript};
 
 use crate::Sandbox;
@@ -70,6 +72,8 @@ struct Search<'a> {
     refused: Vec<Refused>,
     /// The patches that were not tried, because they are inside a request that is all needed.
     untried: Vec<Patch>,
+    /// The patches that failed to level these stand-ins, which are not tried again.
+    unlevelled: HashSet<(Patch, Bytes)>,
     /// How many times some parts have been dropped or overwritten.
     changes: u64,
 }
@@ -148,8 +152,17 @@ fn find<'a>(
     let search = |left_out: &[u8]| {
         let mut events = recording.events.clone();
         events.retain(|event| event.note_kind().is_none_or(|it| !left_out.contains(&it)));
-        let (role, optional_trials, shown, masked, stand_ins, refused, untried, changes) =
-            Default::default();
+        let (
+            role,
+            optional_trials,
+            shown,
+            masked,
+            stand_ins,
+            refused,
+            untried,
+            unlevelled,
+            changes,
+        ) = Default::default();
         let (mut draft, ending) = (Draft::of_recording(&events), Ending::Usual);
         draft.has_start_up = replays.has_start_up();
         Search {
@@ -165,6 +178,7 @@ fn find<'a>(
             stand_ins,
             refused,
             untried,
+            unlevelled,
             changes,
         }
     };

@@ -6,22 +6,28 @@
 //! A part may be needed only while another is there, as a password is while its user's name stays. So the last step
 //! tries again each part that stayed, until all have been tried against the evidence as it leaves.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
 use cordon_native::Event;
 
 use super::bulk::TRIED_PARTS_MAX;
 use super::draft::{Draft, Kept};
+use super::mask::SECRET_BYTES_MIN;
 use super::pieces::{Piece, Place};
 use super::rounds::{Group, Parts, Version, each_alone, even_groups, split};
 use super::{GaveUp, Search};
+use crate::sandbox::Ending;
 
 /// The last step's rounds have this many trials, or so great a share of them.
 const RETRIES_AT_ONCE: usize = 8;
+/// No value of this length stays inside a word, unless the fault needs it.
+const PROBE_EVERY_BYTES: usize = 4;
+/// More probes than this are first tried in groups.
+const PROBES_DEFERRED_MAX: usize = 64;
 
 /// The same bytes are to be written at each place.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Patch {
     pub places: Vec<Place>,
     pub bytes: Vec<u8>,
@@ -33,10 +39,10 @@ pub(super) struct Refused {
     patch: Patch,
     /// What it would have replaced.
     original: Bytes,
-    /// How many times the draft had changed by then.
-    changes: u64,
-    /// Whether it was spare once. It then stays only because of another patch, and is the likeliest to be spare again.
-    has_rival: bool,
+    /// How many times the draft had changed by then, if the trial was one on whose word a part may stay.
+    changes: Option<u64>,
+    /// Whether it has yet to be tried, or was spare once and stays only because of another patch.
+    is_likely: bool,
 }
 
 impl Patch {
@@ -60,7 +66,7 @@ fn apply(draft: &Draft, patches: &[Patch], version: &mut Version, parts: &[usize
 impl Search<'_> {
     pub(super) fn overwrite(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
         self.draft.recut(kept, |read, _| vec![read.clone()]);
-        (self.refused, self.untried) = (Vec::new(), Vec::new());
+        (self.refused, self.untried, self.unlevelled) = Default::default();
         let originals = Vec::from_iter(kept.iter().map(|at| self.draft.contents(*at)));
         self.overwrite_certificates(kept)?;
         // Long binary data has thousands of words by chance, which need no trials if it turns out to be all needed.
@@ -79,18 +85,86 @@ impl Search<'_> {
         self.overwrite_random_bytes(kept)?;
         self.optionally(|search| search.level_numbers(kept));
         self.level_stand_ins(kept, &originals)?;
+        let is_long_word = |it: &&Refused| {
+            it.original.len() > PROBE_EVERY_BYTES
+                && it.original.iter().all(u8::is_ascii_alphanumeric)
+        };
+        let words = self.refused.iter().filter(is_long_word);
+        let words =
+            BTreeSet::from_iter(words.map(|it| (it.patch.places.clone(), it.original.clone())));
         loop {
             let before = self.changes;
-            while self.retry_refused(kept)? {
+            while self.look_inside(kept, &words)? || self.retry_refused(kept)? {
                 self.level_stand_ins(kept, &originals)?;
             }
             if self.changes == before || self.untried.is_empty() {
-                return Ok(());
+                return self.rests_on_finished_trials(kept).then_some(()).ok_or(GaveUp);
             }
             // The sample on whose word these stayed may be among the parts that are now spare.
             let untried = std::mem::take(&mut self.untried);
             self.patch(kept, &untried)?;
             self.level_stand_ins(kept, &originals)?;
+        }
+    }
+
+    /// A word that has had to stay may be a needed tag with a value before or behind it. So every few of its bytes are
+    /// tried, and all of them once one of those is `0`. Returns whether that changed anything.
+    fn look_inside(
+        &mut self,
+        kept: &[usize],
+        words: &BTreeSet<(Vec<Place>, Bytes)>,
+    ) -> Result<bool, GaveUp> {
+        let mut patches = Vec::new();
+        for (places, original) in words {
+            let word =
+                self.draft.contents(places[0].0).slice(places[0].1..).slice(..original.len());
+            if self.stand_ins.contains(&word[..]) {
+                continue;
+            }
+            let is_probe = |nth: &usize| (nth + 1).is_multiple_of(PROBE_EVERY_BYTES);
+            let has_zero = (0..word.len()).filter(is_probe).any(|nth| word[nth] == b'0');
+            let own =
+                (0..word.len()).filter(|nth| word[*nth] == original[*nth] && word[*nth] != b'0');
+            patches.extend(own.filter(|nth| has_zero || is_probe(nth)).map(|nth| Patch {
+                places: places.iter().map(|(at, offset)| (*at, offset + nth)).collect(),
+                bytes: vec![b'0'],
+            }));
+        }
+        let known = HashSet::<_>::from_iter(self.patches_that_failed());
+        patches.retain(|it| !known.contains(it));
+        let before = self.changes;
+        // Few probes are spare, so they may as well wait for the last step.
+        if patches.len() <= PROBES_DEFERRED_MAX {
+            self.defer(patches);
+        } else {
+            self.patch(kept, &patches)?;
+        }
+        Ok(self.changes != before)
+    }
+
+    /// A stand-in may only make the server slow, so a trial that ran out of its budget shows no part to be needed.
+    fn rests_on_finished_trials(&self, kept: &[usize]) -> bool {
+        let is_in_doubt = |it: &&Refused| {
+            self.replays.has_outlasted_budget(|| {
+                let mut version = Version { kept: kept.into(), reads: BTreeMap::new() };
+                apply(&self.draft, std::slice::from_ref(&it.patch), &mut version, &[0]);
+                self.trial_of(&version, Ending::Usual)
+            })
+        };
+        let doubts = self.refused.iter().filter(is_in_doubt);
+        doubts.map(|it| it.original.len()).sum::<usize>() < SECRET_BYTES_MIN
+    }
+
+    /// The patches for all that has had to stay.
+    pub(super) fn patches_that_failed(&self) -> impl Iterator<Item = &Patch> {
+        self.refused.iter().map(|it| &it.patch).chain(&self.untried)
+    }
+
+    /// Leaves these to the last step, which would try them again in any case.
+    fn defer(&mut self, patches: impl IntoIterator<Item = Patch>) {
+        for patch in patches {
+            let original = patch.target(&self.draft);
+            self.refused.push(Refused { patch, original, changes: None, is_likely: true });
         }
     }
 
@@ -145,9 +219,13 @@ impl Search<'_> {
         kept: &[usize],
         patches: &[Patch],
     ) -> Result<(), GaveUp> {
-        let (refused, parked) = self.try_patches(first, kept, patches, Parts::BoundedContents)?;
+        let (refused, parked) = self.try_patches(first, kept, patches, Parts::FirstContents)?;
         self.refused.extend(refused);
-        if parked.is_empty() { Ok(()) } else { self.finish_parked(kept, patches, parked) }
+        if parked.len() > TRIED_PARTS_MAX {
+            return self.finish_parked(kept, patches, parked);
+        }
+        self.defer(parked.into_iter().map(|nth| patches[nth].clone()));
+        Ok(())
     }
 
     /// The same, but it tries every patch, however many there are. Returns whether it applied any.
@@ -165,8 +243,13 @@ impl Search<'_> {
 
     /// Applies patches that only change stand-ins. Most faults come with them all, and none is tried again.
     pub(super) fn level(&mut self, kept: &[usize], patches: &[Patch]) -> Result<(), GaveUp> {
+        let is_new =
+            |it: &&Patch| !self.unlevelled.contains(&((*it).clone(), it.target(&self.draft)));
+        let patches = Vec::from_iter(patches.iter().filter(is_new).cloned());
         let all = split(&(0..patches.len()), 1).map(Vec::from_iter).collect();
-        self.try_patches(all, kept, patches, Parts::StandIns).map(drop)
+        let (refused, _) = self.try_patches(all, kept, &patches, Parts::StandIns)?;
+        self.unlevelled.extend(refused.into_iter().map(|it| (it.patch, it.original)));
+        Ok(())
     }
 
     /// Returns the patches that lost the fault, and the numbers of those that were parked.
@@ -180,6 +263,7 @@ impl Search<'_> {
         let spare = |draft: &Draft, version: &mut Version, parts: &[usize]| {
             apply(draft, patches, version, parts);
         };
+        let is_final = self.optional_trials.is_none() && matches!(parts, Parts::Contents);
         let stayed = self.rounds(first, &mut kept.into(), parts, &spare)?;
         let words = patches.iter().filter(|it| it.bytes.iter().any(|byte| *byte != it.bytes[0]));
         let written = words.filter(|it| it.target(&self.draft) == it.bytes);
@@ -189,8 +273,8 @@ impl Search<'_> {
             Refused {
                 original: patch.target(&self.draft),
                 patch,
-                changes,
-                has_rival: stayed.rivals.contains(&nth),
+                changes: is_final.then_some(changes),
+                is_likely: stayed.rivals.contains(&nth),
             }
         });
         Ok((refused.collect(), stayed.parked))
@@ -204,19 +288,19 @@ impl Search<'_> {
     fn retry_refused(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
         let before = self.changes;
         self.refused.retain(|it| it.patch.target(&self.draft) == it.original);
-        self.refused.sort_by_key(|it| !it.has_rival);
+        self.refused.sort_by_key(|it| !it.is_likely);
         loop {
             let at_once = RETRIES_AT_ONCE.max(self.refused.len() / RETRIES_AT_ONCE);
-            let stale = self.refused.extract_if(.., |it| it.changes != before).take(at_once);
+            let stale = self.refused.extract_if(.., |it| it.changes != Some(before)).take(at_once);
             let (patches, rivals): (Vec<_>, Vec<_>) =
-                stale.map(|it| (it.patch, it.has_rival)).unzip();
+                stale.map(|it| (it.patch, it.is_likely)).unzip();
             if patches.is_empty() {
                 return Ok(false);
             }
             let (mut refused, _) =
                 self.try_patches(each_alone(patches.len()), kept, &patches, Parts::Contents)?;
             for it in &mut refused {
-                it.has_rival |= patches
+                it.is_likely |= patches
                     .iter()
                     .zip(&rivals)
                     .any(|(patch, had)| *had && patch.places == it.patch.places);

@@ -1,7 +1,7 @@
 //! Has a search's trials played, several at once where that cannot change their outcomes, and judges them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -93,6 +93,8 @@ pub(super) struct Replays<'a> {
     /// The rewound trials that lacked the fault, with the lowest numbers in a lottery that no input can foresee.
     sample: RefCell<BTreeMap<u64, Trial>>,
     lottery: RandomState,
+    /// The decisive trials that ran out of their budget. Each takes a second, so there are few.
+    outlasted: RefCell<HashSet<TrialKey>>,
 }
 
 impl<'a> Replays<'a> {
@@ -103,10 +105,20 @@ impl<'a> Replays<'a> {
         is_wanted: IsWanted<'a>,
         search: impl FnOnce(&Self, &dyn Fn(&Shown)) -> T,
     ) -> T {
-        let ((took, players, rewinders, recent, sample, lottery), began) =
+        let ((took, players, rewinders, recent, sample, lottery, outlasted), began) =
             (Default::default(), Instant::now());
-        let replays =
-            Self { sandbox, is_wanted, began, took, players, rewinders, recent, sample, lottery };
+        let replays = Self {
+            sandbox,
+            is_wanted,
+            began,
+            took,
+            players,
+            rewinders,
+            recent,
+            sample,
+            lottery,
+            outlasted,
+        };
         std::thread::scope(|scope| {
             // It is dropped in here, even in a panic, since the players end only then.
             let replays = replays;
@@ -200,6 +212,11 @@ impl<'a> Replays<'a> {
     /// What the trial has shown, if it has been played.
     pub fn peek(&self, trial: &Trial) -> Option<Option<Shown>> {
         Some(self.judge(self.recall(trial.key(), trial)?, trial).ok()?.shown())
+    }
+
+    pub fn has_outlasted_budget(&self, make: impl FnOnce() -> Trial) -> bool {
+        let all = self.outlasted.borrow();
+        !all.is_empty() && all.contains(&make().key())
     }
 
     pub fn is_playing(&self, trial: &Trial) -> bool {
@@ -319,6 +336,9 @@ impl<'a> Replays<'a> {
         key: TrialKey,
         trial: Trial,
     ) -> Result<Option<Shown>, GaveUp> {
+        if trial.is_decisive && played.is_exhausted() {
+            self.outlasted.borrow_mut().insert(key);
+        }
         let is_doubted =
             played.may_be_rewound && !self.has_fault(&played) && !played.is_exhausted();
         let shown = self.judge(played, &trial)?.shown();

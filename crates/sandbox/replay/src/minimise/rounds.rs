@@ -40,8 +40,9 @@ pub(super) enum Parts<'a> {
     /// They are overwritten. The fault must then reach as far, since the evidence will be replayed on later builds,
     /// whose buffer may be only a little larger.
     Contents,
-    /// The same, but the rounds end early if nearly all groups are refused, and those have over [`TRIED_PARTS_MAX`] parts.
-    BoundedContents,
+    /// The same, but the last step will try again whatever stays. So no trial here waits long for the fault, and the
+    /// rounds end early if nearly all of many groups are refused.
+    FirstContents,
     /// The same for parts that are made up already, and so will probably all be spare.
     StandIns,
 }
@@ -140,6 +141,8 @@ impl Search<'_> {
         let reach = if let Parts::Events(_) = parts { 0 } else { self.shown.overrun_bytes };
         let (mut taken, mut stayed, mut repeats) =
             (Vec::<Group>::new(), Stayed::default(), Repeats::default());
+        let is_final =
+            self.optional_trials.is_none() && matches!(parts, Parts::Events(_) | Parts::Contents);
         let mut is_cut_short = false;
         let mut is_hopeful = matches!(parts, Parts::StandIns);
         while !groups.is_empty() || !taken.is_empty() {
@@ -155,7 +158,7 @@ impl Search<'_> {
                 (true, true) => Expected::All,
                 (true, false) => Expected::None,
             };
-            let mut outcomes = self.round(&hoped, expected, &groups, spare, reach)?;
+            let mut outcomes = self.round(&hoped, expected, &groups, spare, reach, is_final)?;
             if !taken.is_empty() {
                 let Some(shown) = outcomes.remove(0) else {
                     let others = self.take_compatible(kept, &mut taken, spare, reach)?;
@@ -174,19 +177,23 @@ impl Search<'_> {
                     (None, _) => refused.push(group),
                 }
             }
+            let is_all_needed =
+                refused.len() >= PARKED_GROUPS_MIN && is_dense(refused.len(), tried);
             match parts {
                 Parts::Events(contents) => {
                     repeats.needed.extend(stayed.refused.iter().map(|it| &contents[it.0][..]));
                     refused = repeats.worth_splitting(contents, refused);
                 }
-                Parts::BoundedContents | Parts::StandIns
-                    if refused.len() >= PARKED_GROUPS_MIN
-                        && is_dense(refused.len(), tried)
+                Parts::FirstContents if is_all_needed => {
+                    stayed.parked.extend(refused.drain(..).flatten())
+                }
+                Parts::StandIns
+                    if is_all_needed
                         && refused.iter().map(Group::len).sum::<usize>() > TRIED_PARTS_MAX =>
                 {
                     stayed.parked.extend(refused.drain(..).flatten());
                 }
-                Parts::Contents | Parts::BoundedContents | Parts::StandIns => {}
+                Parts::Contents | Parts::FirstContents | Parts::StandIns => {}
             }
             groups = split_all(&refused, tried);
         }
@@ -202,6 +209,7 @@ impl Search<'_> {
         groups: &[Group],
         spare: Spare,
         reach: u64,
+        is_final: bool,
     ) -> Result<Vec<Option<Shown>>, GaveUp> {
         let is_unproved = expected == Expected::Premise;
         let make = |nth: usize| {
@@ -209,7 +217,7 @@ impl Search<'_> {
             let mut version = base.clone();
             spare(&self.draft, &mut version, group);
             // A part stays if its own trial fails. So that waits for a fault that comes later, as behind a wrong password.
-            let is_alone = group.len() == 1 && self.optional_trials.is_none();
+            let is_alone = group.len() == 1 && is_final;
             let ending = if is_alone { Ending::Usual } else { self.ending };
             Trial { is_decisive: is_alone, ..self.trial_of(&version, ending) }
         };

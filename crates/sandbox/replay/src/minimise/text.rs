@@ -62,11 +62,6 @@ fn by_contents<'a>(pieces: &[Piece<'a>]) -> Vec<(&'a [u8], Vec<Place>)> {
     places
 }
 
-/// A long word without its first letter, which may be a tag that the fault needs.
-fn untagged(((at, offset), word): Piece) -> Option<Piece> {
-    (word.len() > LONG_WORD_BYTES_MIN).then(|| ((at, offset + 1), &word[1..]))
-}
-
 /// The short words of a line that are in rows, as the digits of a spaced number are.
 fn rows_of_short_words(line: Piece) -> Vec<Piece> {
     let words = Vec::from_iter(words(line));
@@ -107,10 +102,7 @@ impl Search<'_> {
     pub(super) fn overwrite_text(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         self.rename(kept, |read| phrases(read).collect())?;
         let is_compound = |phrase: &Piece| !phrase.1.iter().all(u8::is_ascii_alphanumeric);
-        self.rename(kept, |read| phrases(read).filter(is_compound).flat_map(words).collect())?;
-        let words = self.reads(kept).flat_map(lines).filter(|it| is_text(it.1)).flat_map(words);
-        let tails = self.own(self.own(words).into_iter().filter_map(untagged));
-        self.patch(kept, &self.renamings(kept, word_or_number, tails))
+        self.rename(kept, |read| phrases(read).filter(is_compound).flat_map(words).collect())
     }
 
     /// Overwrites every word of text that the fault does not need, however short.

@@ -12,6 +12,7 @@ use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, stand_ins};
 use super::pieces::{is_filler, length_in};
 use super::rounds::{Group, Parts, Version, each_alone, even_groups};
 use super::scout::{Expected, Stage};
+use super::silent::STARTS_MAX;
 use super::{Clients, GaveUp, Search};
 use crate::sandbox::Ending;
 
@@ -22,9 +23,8 @@ const JOINED_READS_MIN: usize = 4;
 /// A read of filler is padding from this size on. It may stay untried in evidence of up to the next.
 const PADDING_BYTES_MIN: usize = 4 << 10;
 const PADDED_BYTES_MAX: usize = 1 << 20;
-/// Framing seldom has so many needed bytes in a row. Behind those, a request may begin at up to so many fragments.
+/// Framing seldom has so many needed bytes in a row.
 const STRETCH_BYTES_MIN: usize = 6;
-const STARTS_MAX: usize = 1024;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
@@ -35,6 +35,12 @@ const HASTY_OVERWRITING_SHARES: u32 = 10;
 fn without(kept: &[usize], events: &[usize]) -> Kept {
     let gone = BTreeSet::from_iter(events);
     kept.iter().copied().filter(|it| !gone.contains(it)).collect()
+}
+
+fn cut_at_seams(read: &Bytes, seams: &[usize]) -> Vec<Bytes> {
+    let mut rest = read.clone();
+    let fragments = Vec::from_iter(seams.iter().map(|length| rest.split_to(*length)));
+    if seams.is_empty() { vec![rest] } else { fragments }
 }
 
 /// Says whether a line can go only with the next. It is given those two, and the one after them.
@@ -67,11 +73,12 @@ fn gather_lines(draft: &Draft, kept: &[usize], goes_on: GoesOn) -> Vec<Kept> {
 
 impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
-        const STAGES: [Stage; 4] = [
+        const STAGES: [Stage; 5] = [
             |it, kept| it.drop_events(kept),
             |it, kept| it.drop_lines(kept, false),
             |it, kept| it.overwrite(kept),
             |it, kept| it.drop_fragments(kept),
+            |it, kept| it.drop_silent_requests(kept),
         ];
         self.lead(&mut kept, &STAGES)?;
         Ok(self.draft.transcript(&kept).0)
@@ -83,7 +90,9 @@ impl Search<'_> {
         if clock != self.draft.clock && !self.reproduces(kept, Expected::All)? {
             self.draft.clock = clock;
         }
-        self.join_reads(kept)?;
+        // A server may take a request in dozens of reads, and a replay waits for it after each.
+        let answered = self.shown.answered.clone();
+        self.join_reads(kept, JOINED_READS_MIN, |it| it.join_unanswered(kept, &answered))?;
         for step in [Self::overwrite_words, Self::mask] {
             if self.has_many_secrets(kept) {
                 self.optionally(|search| step(search, kept));
@@ -106,6 +115,9 @@ impl Search<'_> {
         if self.changes != before {
             self.drop_reads(kept)?;
         }
+        // A word can be overwritten only together with its copies, so none may be left in two halves.
+        self.join_reads(kept, 1, |it| it.join_cut_text(kept))?;
+        self.draft.note_seams(kept);
         self.hasten(kept)
     }
 
@@ -121,13 +133,17 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// A server may take a request in dozens of reads, and a replay waits for it after each. So those that drew no
-    /// answer are played as one, if the fault allows. Each can still be dropped by itself.
-    fn join_reads(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+    /// Plays some reads as one, if that saves so many and the fault allows. Each can still be dropped by itself.
+    fn join_reads(
+        &mut self,
+        kept: &[usize],
+        saved_min: usize,
+        join: impl FnOnce(&mut Draft),
+    ) -> Result<(), GaveUp> {
         let (sends, before) = (self.draft.sends.clone(), self.trial(kept).positions.len());
         let shown = self.shown.clone();
-        self.draft.join_unanswered(kept, &shown.answered);
-        let saves_enough = self.trial(kept).positions.len() + JOINED_READS_MIN <= before;
+        join(&mut self.draft);
+        let saves_enough = self.trial(kept).positions.len() + saved_min <= before;
         if !(saves_enough
             && self.reproduces(kept, Expected::All)?
             && self.shown.overrun_bytes >= shown.overrun_bytes)
@@ -346,21 +362,36 @@ impl Search<'_> {
             return Ok(());
         }
         while !self.draft.seams.is_empty() {
-            self.draft.recut(kept, |read, seams| {
-                let mut rest = read.clone();
-                let fragments = Vec::from_iter(seams.iter().map(|length| rest.split_to(*length)));
-                if seams.is_empty() { vec![rest] } else { fragments }
-            });
+            self.draft.recut(kept, cut_at_seams);
             let before = self.changes;
             self.drop_first_fragments(kept)?;
             while self.drop_some_fragments(kept)? {}
             if self.changes != before {
+                self.draft.note_seams(kept);
                 self.overwrite(kept)?;
             }
         }
         let before = self.changes;
         self.drop_lines(kept, true)?;
-        if self.changes == before { Ok(()) } else { self.overwrite(kept) }
+        if self.changes != before {
+            return self.overwrite(kept);
+        }
+        // The refusals' places are those of whole reads.
+        self.draft.recut(kept, |read, _| vec![read.clone()]);
+        Ok(())
+    }
+
+    fn drop_silent_requests(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        loop {
+            self.find_silent_ends(kept)?;
+            self.draft.recut(kept, cut_at_seams);
+            let before = self.changes;
+            while self.drop_some_fragments(kept)? {}
+            if self.changes == before {
+                return Ok(());
+            }
+            self.overwrite(kept)?;
+        }
     }
 
     /// A long stretch that could not be overwritten may be another client's request, with a checksum and no reply. Nothing

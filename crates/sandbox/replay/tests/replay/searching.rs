@@ -67,6 +67,30 @@ fn a_word_goes_though_the_fault_needs_its_first_letter() {
 }
 
 #[test]
+fn a_value_goes_from_between_two_needed_tags() {
+    let server = picky("tags");
+    assert_eq!(evidence(&server, "PUT4711END"), b"PUT0000END");
+    assert_eq!(evidence(&server, "PUT0x0x0x0xEND"), b"PUT00000000END");
+}
+
+#[test]
+fn a_word_goes_though_one_of_its_copies_came_in_two_reads() {
+    let attack = transcript(&[open(1), data(1, "swordfish\nswor"), data(1, "dfish\n")]);
+    assert_eq!(evidence_of(&picky("twice"), &attack), b"a00000001\na00000001\n");
+}
+
+#[test]
+fn a_silent_request_with_a_checksum_goes_from_between_two_needed_ones() {
+    let request = |kind: u8, body: &[u8]| {
+        let sum = body.iter().fold(0u8, |sum, it| sum.wrapping_mul(33).wrapping_add(*it));
+        [&[kind, body.len() as u8], body, &[sum]].concat()
+    };
+    let [first, last] = [request(b'A', b"\x81\x82"), request(b'B', b"\x83\x84")];
+    let attack = [&first[..], &request(b'P', b"4111222233334444"), &last].concat();
+    assert_eq!(evidence(&picky("silent"), attack), [first, last].concat());
+}
+
+#[test]
 fn a_row_of_short_words_goes() {
     let server = picky("login");
     assert_eq!(evidence(&server, "boom 4 1 7 1 x9"), evidence(&server, "boom 9 8 2 3 55"));

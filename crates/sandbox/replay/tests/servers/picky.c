@@ -117,10 +117,34 @@ static bool takes_last_request(int client) {
     return false;
 }
 
+/* Each request of the one read is a kind, a length, so many bytes and their checksum. None draws a reply. */
+static bool takes_both_halves(const uint8_t *it) {
+    for (bool has_begun = false; *it; it += 3 + it[1]) {
+        uint8_t sum = 0;
+        for (int at = 0; at < it[1]; at++) sum = sum * 33 + it[2 + at];
+        if (sum != it[2 + it[1]] || (*it == 'B' && !has_begun)) break;
+        if (*it == 'B') return true;
+        has_begun |= *it == 'A';
+    }
+    return false;
+}
+
+/* It needs two equal lines, however they are read. */
+static bool takes_a_line_twice(int client) {
+    static char text[256];
+    size_t size = 0;
+    for (long got; (got = read(client, text + size, sizeof text - 1 - size)) > 0; send(client, "ok", 2, MSG_NOSIGNAL)) {
+        const size_t half = (size += got) / 2;
+        if (half > 8 && text[size - 1] == '\n' && !memcmp(text, text + half, half)) return true;
+    }
+    return false;
+}
+
 static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "order")) return takes_last_request(client);
     if (!strcmp(shape, "records")) return takes_twenty_records(client);
     if (!strcmp(shape, "bytes")) return takes_two_lines(client);
+    if (!strcmp(shape, "twice")) return takes_a_line_twice(client);
     static char text[READ_BYTES_MAX];
     if (!strcmp(shape, "checksums")) return takes_two_checked_requests(client);
     if (read(client, text, sizeof text - 1) <= 0) return false;
@@ -129,6 +153,8 @@ static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "scar")) return finds_no_scar() && has_each_option(text);
     if (!strcmp(shape, "login")) return logs_in(text) && strstr(text, "boom");
     if (!strcmp(shape, "tag")) return *text == 'P';
+    if (!strcmp(shape, "tags")) return !strncmp(text, "PUT", 3) && strstr(text, "END");
+    if (!strcmp(shape, "silent")) return takes_both_halves((uint8_t *)text);
     if (!strcmp(shape, "slow")) return logs_in_slowly(text);
     if (!strcmp(shape, "token")) return text[0] == '\x81' && text[33] == '\x82';
     return !strcmp(shape, "string") && text[0] == '\x81' && strlen(text) == 33;
