@@ -43,8 +43,11 @@ It did not matter whether the variant had first used the name at an unsigned sit
 | Give the stand-in the origin that the signature names | Not built. That origin may be missing from the build, or be another signature's that is only observed |
 | Keep a freed block's bytes while a sweep finds a pointer to it | Not built. Every named block would pay for sweeps, which the one-way addresses exist to avoid |
 | Skip any function that returns nothing and frees its argument | It would skip a pool's job, whose caller then reports it as done |
-| **Skip a second release** | Chosen. It extends the rule for a second `free` to the program's own functions, and needs no bytes. The function must start by counting the object down, or be named for releasing. One that unlocks for its caller is left out |
+| **Skip a second release** | Chosen. It extends the rule for a second `free` to the program's own functions, and needs no bytes. The function must start by counting the object down, or be named for releasing. All its effects must belong to the object |
 | **Judge what a stopped block leads to as the stop was judged** | Chosen too, for uses that are no release, and for a release that was inlined. The block, and the freed blocks that it points to, get an *heir*: an origin that stands for that site and object. So a revocation still lifts them. There are 252, after which it is as before |
+
+The first version went by the function's name alone. A tester at once had one skipped that also filled its caller's buffer, so the attacker was sent the last client's reply, and one that posted a semaphore, so the server hung.
+An effect on the object is due once, and any other is due at each call. So the function may store only to the object, and pass only the object's parts to callbacks and to other releases. Those callees are still trusted by their names, since they may be in other files.
 
 A skipped release also spares live objects, whose counts a second one would have lowered again. Both rules have tests in `leaking.rs`, which fail without them.
 The lab's outbreak of that bug alone, with 24 hosts, ten servers and seed 3, lost three servers before and none after.

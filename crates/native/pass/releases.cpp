@@ -1,6 +1,7 @@
 #include "releases.h"
 
 #include "llvm/ADT/DepthFirstIterator.h"
+#include "llvm/ADT/StringExtras.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
 #include "llvm/IR/InstIterator.h"
@@ -14,18 +15,28 @@ namespace {
 
 StringRef calleeOf(const Instruction &instruction) {
     auto *call = dyn_cast<CallBase>(&instruction);
-    return call ? call->getCalledOperand()->getName() : "";
+    return call && call->getCalledFunction() ? call->getCalledFunction()->getName() : "";
 }
 
-bool namesRelease(StringRef name) {
-    return name.contains_insensitive("free") || name.contains_insensitive("release") || name.contains_insensitive("destroy");
+// The word may end a longer one, as in `zfree`, but not begin one, as in `freeze`.
+bool hasWord(StringRef name, StringRef word) {
+    const size_t at = name.rfind_insensitive(word);
+    return at != StringRef::npos && (at + word.size() == name.size() || !isLower(name[at + word.size()]));
 }
+
+bool namesFree(StringRef name) { return hasWord(name, "free") || name.starts_with("_ZdlPv") || name.starts_with("_ZdaPv"); }
+bool namesRelease(StringRef name) { return namesFree(name) || hasWord(name, "release") || hasWord(name, "destroy") || hasWord(name, "unref"); }
 
 // Whether the function's caller could tell that this has run.
 bool hasEffect(const Instruction &instruction) {
     if (!instruction.mayHaveSideEffects() || instruction.hasMetadata(LLVMContext::MD_nosanitize)) return false;
     if (auto *store = dyn_cast<StoreInst>(&instruction)) return !isa<AllocaInst>(getUnderlyingObject(store->getPointerOperand()));
-    return !isAssumeLikeIntrinsic(&instruction) && !calleeOf(instruction).starts_with("cordon_stack");
+    return !isa<FenceInst>(instruction) && !isAssumeLikeIntrinsic(&instruction) && !calleeOf(instruction).starts_with("cordon_stack");
+}
+
+Value *addressOf(Instruction &access) {
+    if (auto *fill = dyn_cast<MemSetInst>(&access)) return fill->getRawDest();
+    return isa<AtomicRMWInst, AtomicCmpXchgInst>(access) ? access.getOperand(0) : getLoadStorePointerOperand(&access);
 }
 
 // The instructions that no effect precedes on any path.
@@ -56,30 +67,67 @@ bool countsDown(Instruction &instruction) {
     return match(&instruction, m_Store(m_Add(m_Load(m_Value(address)), m_AllOnes()), m_Deferred(address)));
 }
 
-// Its caller would then wait for that lock for ever.
-bool unlocksForCaller(Function &function) {
-    auto calls = [&](auto matches) { return any_of(instructions(function), [&](Instruction &each) { return matches(calleeOf(each)); }); };
-    auto unlocks = [](StringRef name) { return name.contains_insensitive("unlock"); };
-    return calls(unlocks) && !calls([&](StringRef name) { return name.ends_with_insensitive("lock") && !unlocks(name); });
+// The object that a parameter points to.
+struct Object {
+    const Argument *parameter;
+    ParameterOf parameterOf;
+
+    bool contains(Value *address) const { return address && parameterOf(address) == parameter; }
+
+    // Whether the pointer leads into the object, or is reached from it.
+    bool leadsTo(const Value *pointer) const {
+        SmallPtrSet<const Value *, 8> seen;
+        SmallVector<const Value *> pending;
+        getUnderlyingObjects(pointer, pending);
+        while (!pending.empty()) {
+            auto *source = const_cast<Value *>(pending.pop_back_val());
+            if (!seen.insert(source).second || contains(source)) continue;
+            auto *load = dyn_cast<LoadInst>(source);
+            if (!load) return false;
+            getUnderlyingObjects(load->getPointerOperand(), pending);
+        }
+        return true;
+    }
+
+    // Such an effect is due once for the object. Any other is due for each call, as a result or the release of a lock is.
+    bool owns(Instruction &effect) const {
+        auto *call = dyn_cast<CallBase>(&effect);
+        if (!call || isa<MemSetInst>(call)) return contains(addressOf(effect));
+        if (!call->isIndirectCall() && !namesRelease(calleeOf(*call))) return false;
+        bool isGivenPart = false;
+        for (const Value *argument : call->args()) {
+            auto *text = dyn_cast<GlobalVariable>(argument);
+            if (!argument->getType()->isPointerTy() || (text && text->isConstant())) continue;
+            if (!leadsTo(argument)) return false;
+            isGivenPart = true;
+        }
+        return isGivenPart;
+    }
+};
+
+const Argument *freedParameterOf(Function &function, ParameterOf parameterOf) {
+    for (Instruction &instruction : instructions(function)) {
+        if (!namesFree(calleeOf(instruction)) || cast<CallBase>(instruction).arg_empty()) continue;
+        Value *first = cast<CallBase>(instruction).getArgOperand(0);
+        if (const Argument *parameter = first->getType()->isPointerTy() ? parameterOf(first) : nullptr) return parameter;
+    }
+    return nullptr;
 }
 
 } // namespace
 
-SmallPtrSet<const Instruction *, 4> firstUsesOfReleased(Function &function, function_ref<const Argument *(Value *)> parameterOf) {
-    if (!function.getReturnType()->isVoidTy() || function.doesNotReturn() || function.hasStructRetAttr()) return {};
-    SmallPtrSet<const Argument *, 2> freed;
-    for (Instruction &instruction : instructions(function)) {
-        if (!calleeOf(instruction).contains_insensitive("free") && !calleeOf(instruction).starts_with("_ZdlPv")) continue;
-        Value *first = cast<CallBase>(instruction).arg_empty() ? nullptr : cast<CallBase>(instruction).getArgOperand(0);
-        if (const Argument *parameter = first && first->getType()->isPointerTy() ? parameterOf(first) : nullptr) freed.insert(parameter);
-    }
-    if (freed.size() != 1 || unlocksForCaller(function)) return {};
-    // A function that runs a job may free it too, and its caller would report the job as done.
+SmallPtrSet<const Instruction *, 4> firstUsesOfReleased(Function &function, ParameterOf parameterOf) {
+    if (!function.getReturnType()->isVoidTy() || function.doesNotReturn()) return {};
+    const Object object{freedParameterOf(function, parameterOf), parameterOf};
+    auto isOwn = [&](Instruction &each) {
+        return !hasEffect(each) || isa<UnreachableInst>(each.getParent()->getTerminator()) || object.owns(each);
+    };
+    if (!object.parameter || !all_of(instructions(function), isOwn)) return {};
+    // A function that runs a job through a pointer may free it too, and its caller would report the job as done.
     bool releases = namesRelease(function.getName());
     SmallPtrSet<const Instruction *, 4> uses;
     for (Instruction *instruction : openingOf(function)) {
-        Value *address = isa<AtomicRMWInst>(instruction) ? instruction->getOperand(0) : getLoadStorePointerOperand(instruction);
-        if (!address || !freed.contains(parameterOf(address))) continue;
+        if (!object.contains(addressOf(*instruction))) continue;
         uses.insert(instruction);
         releases |= countsDown(*instruction);
     }

@@ -8,9 +8,10 @@
 
 namespace cordon {
 
-// The accesses to the released object that come before the function has changed anything. `parameterOf` gives the parameter from
-// which an address is calculated, or null.
-llvm::SmallPtrSet<const llvm::Instruction *, 4> firstUsesOfReleased(llvm::Function &function,
-                                                                    llvm::function_ref<const llvm::Argument *(llvm::Value *)> parameterOf);
+// Gives the parameter from which an address is calculated, or null.
+using ParameterOf = llvm::function_ref<const llvm::Argument *(llvm::Value *)>;
+
+// The accesses to the released object that come before the function has changed anything.
+llvm::SmallPtrSet<const llvm::Instruction *, 4> firstUsesOfReleased(llvm::Function &function, ParameterOf parameterOf);
 
 } // namespace cordon

@@ -78,7 +78,7 @@ fn a_second_release_is_skipped_even_if_the_blocks_bytes_are_gone() {
 
 #[test]
 fn a_function_that_does_more_than_release_its_block_is_not_skipped() {
-    for way in ["r3", "r4"] {
+    for way in ["r3", "r4", "r5", "r6"] {
         assert_eq!(Server::start(&NOTES, &[]).attack(way), ENDED, "{way}");
     }
 }

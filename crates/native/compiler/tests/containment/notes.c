@@ -1,6 +1,7 @@
 /* A server that answers "show" with a freed block, after a write that cannot be undone. It takes datagrams if its
  * argument names a call to answer with. Otherwise another thread makes each reply. */
 #include <pthread.h>
+#include <semaphore.h>
 #include <string.h>
 
 #include "saving.h"
@@ -65,48 +66,51 @@ __attribute__((noinline)) static int use_late(const char *way, char *reply) {
 }
 
 static volatile int releases;
+static sem_t turns;
 
-__attribute__((noinline)) void drop(struct account *held) {
+__attribute__((noinline)) void note_free(char *note) { releases++, free(note); }
+
+__attribute__((noinline)) void drop(struct account *held, long *result) {
     if (--held->references) return;
-    releases++;
-    free(held);
+    note_free(held->note), free(held);
 }
 
-__attribute__((noinline)) void let_go(struct account *held) {
+__attribute__((noinline)) void let_go(struct account *held, long *result) {
     if (__atomic_fetch_sub(&held->references, 1, __ATOMIC_ACQ_REL) != 1) return;
-    releases++;
+    note_free(held->note), free(held);
+}
+
+__attribute__((noinline)) void destroy_account(struct account *held, long *result) {
+    if (held && held->pin) note_free(held->note);
     free(held);
 }
 
-__attribute__((noinline)) void destroy_account(struct account *held) {
-    if (!held) return;
-    releases += held->references;
+/* These free their argument too, but their callers rely on more than that. */
+__attribute__((noinline)) void run_job(struct account *held, long *result) {
+    if (held->pin) held->greet(held->name);
     free(held);
 }
 
-/* These two free their argument too, but their callers rely on more than that. */
-__attribute__((noinline)) void run_job(struct account *held) {
-    releases += held->references;
-    if (!--held->pin) free(held);
+__attribute__((noinline)) void freeze(struct account *held, long *result) {
+    if (held->pin) held->greet(held->password);
+    free(held);
 }
 
-static pthread_mutex_t accounts = PTHREAD_MUTEX_INITIALIZER;
+__attribute__((noinline)) void release_into(struct account *held, long *result) { *result = held->pin, free(held); }
 
-__attribute__((noinline)) void free_locked(struct account *held) {
-    releases += held->references;
-    pthread_mutex_unlock(&accounts);
-    free(held);
+__attribute__((noinline)) void destroy_in_turn(struct account *held, long *result) {
+    if (held->pin) note_free(held->note);
+    free(held), sem_post(&turns);
 }
 
 /* The block has left every quarantine by its second release. The reply says how many took effect. */
 __attribute__((noinline)) static int release_twice(char way, char *reply) {
-    void (*const ways[])(struct account *) = {drop, let_go, destroy_account, run_job, free_locked};
+    void (*const ways[])(struct account *, long *) = {drop, let_go, destroy_account, run_job, freeze, release_into, destroy_in_turn};
     account = malloc(sizeof *account);
-    *account = (struct account){.references = 1, .pin = 1};
-    releases = 0;
-    for (int turn = 0; turn < 2; turn++) {
-        if (ways[way - '0'] == free_locked) pthread_mutex_lock(&accounts);
-        ways[way - '0'](account);
+    *account = (struct account){.references = 1, .pin = 1, .note = strdup("note"), .greet = greet};
+    releases = sem_init(&turns, 0, 0);
+    for (long turn = 0, result; turn < 2; turn++) {
+        ways[way - '0'](account, &result);
         if (!turn) free_others(12000000);
         save();
     }
