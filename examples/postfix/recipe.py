@@ -13,6 +13,8 @@ from protected import Protected
 PACKAGES = ["postfix"]
 PROTECTED_TOOLS = ["libssl-dev", "m4"]
 PROTECTED_BUILD = r"""
+# Postfix saves a message before it acknowledges it, and its master replaces a worker that ends.
+case $CC in *-fsanitize=*) ;; *) CC="$CC -fcordon-end-workers=now" ;; esac
 sed -i 's/^ *Linux.\[3456.*SYSTYPE=.*/Linux.*) SYSTYPE=LINUX6/' makedefs
 make makefiles CC="$CC" CCARGS='-DUSE_TLS -DNO_DB -DNO_EAI -DNO_NIS -DNO_PCRE -w' \
     AUXLIBS='-lssl -lcrypto' OPT=-O2 DEBUG=

@@ -19,7 +19,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-47 | [A listed arena that is saved whole loses its data](listed-arena-lacks-its-data.md) |
 | cc-49 | [`--gc-sections` dropped no function](unused-functions-stay-linked.md) |
 | cc-382 | [A waiting coroutine's stack array has no bounds for other code](array-of-a-waiting-coroutine.md) |
-| cc-510 | [A signed attack passes if its own request loads the library that has the bug](attack-loads-its-plug-in.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | clients-5, K25 | [Attacks that were stopped while the agent was down are lost if the server restarts](counts-end-with-their-server.md) |
 | clients-41 | [A burst of checks makes a host skip its samples](burst-skips-samples.md) |
@@ -305,6 +304,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | committee-23 | [Traitors turned one member's past pause into a late confirmation](feigned-lateness.md) |
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](repeated-recovery-answers.md) |
 | committee-70 | [Old evidence passes with members as its reporters](members-back-old-evidence.md) |
+| cc-510 | [A signed attack passes if its own request loads the library that has the bug](attack-loads-its-plug-in.md) |
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |

@@ -146,7 +146,6 @@ ROWS_OF = {
     "verdict-382": "S11",
     "verdict-530": "S11",
     "cc-382": "S1",
-    "cc-510": "S1 S2",
     "clients-380": "S7",
     "clients-382": "S7",
     "verdict-381": "S7",

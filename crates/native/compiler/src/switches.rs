@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 9] = [
+const SWITCHES: [(&str, (&str, &str)); 10] = [
     // `pass/endings.h` says why these three are off.
     ("-fcordon-aborts", ("CORDON_ABORTS", "")),
     ("-fcordon-library-crashes", ("CORDON_LIBRARY_CRASHES", "")),
@@ -22,6 +22,9 @@ const SWITCHES: [(&str, (&str, &str)); 9] = [
     // statement. This is off because a handler that exits at once leaves the request half done, and loses what was buffered.
     // Turn it on if the server promises that a worker may be ended so at any moment. See `journal/decisions/requests-that-run-on.md`.
     ("-fcordon-end-workers", ("CORDON_END_WORKERS", "")),
+    // A process with one client ends at once instead, so Postfix delivers no such message, and PHP finishes no such script. This is
+    // off because it is as sudden as a crash. Turn it on if a master replaces workers, and they save before they acknowledge.
+    ("-fcordon-end-workers=now", ("CORDON_END_WORKERS", "now")),
     // Functions get no quiet copies, so the program is smaller, and any signature makes it check everywhere. This is off because
     // that halves a server's speed. Turn it on where size matters more, or to compare the two levels. See
     // `journal/decisions/quiet-level.md`.

@@ -10,7 +10,7 @@
 
 #include "checks.h"
 
-__thread const char *cordon_misused, *cordon_emptied;
+__thread const char *cordon_misused, *cordon_emptied, *cordon_released;
 
 /* A coroutine's stack may be a heap block. */
 static inline bool is_running_stack(struct slot slot) {
@@ -60,6 +60,12 @@ bool cordon_raise(struct cordon_fault fault, bool intact) {
     cordon_origin = origin;
     errno = saved_errno;
     return is_contained;
+}
+
+bool cordon_raise_release(struct cordon_fault fault, const char *block) {
+    cordon_misused = NULL;
+    cordon_released = block;
+    return cordon_raise(fault, block != NULL);
 }
 
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
@@ -112,8 +118,7 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     if (kind == CORDON_FREED) fault.site = cordon_site_of_use(site, object->start);
     if (kind == CORDON_FREED && site == releasing_site) {
-        cordon_misused = NULL;
-        if (cordon_raise(fault, true)) skipped_site = site;
+        if (cordon_raise_release(fault, object->start)) skipped_site = site;
         return;
     }
     cordon_misused = object->start;

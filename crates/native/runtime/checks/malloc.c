@@ -47,9 +47,8 @@ static __attribute__((noinline, cold)) bool judge_release(const char *block) {
                                  .site = again ? cordon_site_of_use(named_site(site), block) : named_site(site)->key,
                                  .object = object.key,
                                  .write = true};
-    cordon_misused = NULL;
     const bool is_skipped = again && !(site->flags & CORDON_SITE_MOVES);
-    cordon_raise(fault, is_skipped);
+    cordon_raise_release(fault, is_skipped ? object.start : NULL);
     return is_skipped;
 }
 

@@ -3,6 +3,7 @@
  * 1. Rewind to where the running handler read from its client, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
  *    answered, redo.c may run them again. If the work may be another client's, it finds the one to drop.
+ *    Or end a worker that has one client, if its owner has asked for that.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. That excludes a read
  *    whose bytes the program could pass on.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
@@ -76,6 +77,8 @@ static void drop_owner(void) {
 
 /* With no client to go by, all the uses of one freed block are one attack. */
 static __thread const char *passed_block;
+/* So is its release after a stop, as when the attacker's connection is cleared up. That is skipped, so nothing runs on. */
+static __thread const char *stopped_block, *released_block;
 
 static const char *unowned_freed_block(const struct cordon_fault *fault) {
     return fault->kind == CORDON_FREED && !has_owner() ? cordon_misused : NULL;
@@ -83,11 +86,13 @@ static const char *unowned_freed_block(const struct cordon_fault *fault) {
 
 bool cordon_continues_attack(const struct cordon_fault *fault) {
     if (cordon_serving.is_redone || cordon_serving.runs_on) return true;
+    if (released_block && released_block == stopped_block && !has_owner()) return true;
     return cordon_is_serving_dropped() || (passed_block && passed_block == unowned_freed_block(fault));
 }
 
 /* The access touches memory that nothing else uses. What it reads there must not reach the client. */
 static void let_pass(const struct cordon_fault *fault) {
+    cordon_try_ending_worker(fault);
     cordon_note_containment(fault, CORDON_RAN_ON);
     passed_block = unowned_freed_block(fault);
     drop_owner();
@@ -229,6 +234,7 @@ static void contain(const struct cordon_fault *fault, bool intact) {
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
     try_failing_read(fault);
+    cordon_try_ending_worker(fault);
     if (intact && cordon_cut_dangling(fault)) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
@@ -261,6 +267,7 @@ static void contain_abort(const struct cordon_fault *fault) {
 }
 
 bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
+    released_block = __atomic_exchange_n(&cordon_released, NULL, __ATOMIC_RELAXED);
     if (cordon_is_skipped(fault)) return true;
     if (fault->kind == CORDON_WILD) suspect_refusal(fault);
     const enum cordon_decision decision = cordon_judge(fault);
@@ -269,6 +276,7 @@ bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
     if (decision == CORDON_PROCEED || fault->kind == CORDON_UNWRITTEN) return false;
     cordon_levels_rise_and_search();
     cordon_note_stop(fault, decision);
+    if (fault->kind == CORDON_FREED) stopped_block = released_block ?: cordon_misused;
     fault->kind == CORDON_ABORT ? contain_abort(fault) : contain(fault, intact);
     return true;
 }

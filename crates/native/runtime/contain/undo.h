@@ -202,6 +202,8 @@ bool cordon_is_sender(const void *address, socklen_t bytes);
 
 /* ---- dedicated.c */
 
+/* Comes when a request cannot be undone. It returns unless the process may be ended for that. */
+void cordon_try_ending_worker(const struct cordon_fault *fault);
 /* Comes when a request is about to run on. If it sets the flag, the next commit must make the second call. */
 void cordon_stop_dedicated_worker(void);
 extern bool cordon_is_termination_due;

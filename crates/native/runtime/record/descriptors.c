@@ -96,16 +96,16 @@ bool cordon_has_other_copy(const struct descriptor *entry) {
     return false;
 }
 
-static bool faces_clients(const struct descriptor *entry) {
-    return entry->role == ROLE_CLIENT || entry->role == ROLE_LISTENER || entry->has_position ||
-           (entry->role == ROLE_DATAGRAM && entry->listener != CORDON_UNBOUND);
-}
-
-bool cordon_is_only_client(const struct descriptor *client) {
-    for (size_t page = 0; page < PAGES; page++)
-        for (const struct descriptor *other = pages[page]; other && other < pages[page] + PAGE_ENTRIES; other++)
-            if (faces_clients(other) && other->connection != client->connection) return false;
-    return true;
+enum company cordon_company_of(const struct descriptor *client) {
+    enum company company = ALONE;
+    for (size_t page = 0; page < PAGES; page++) {
+        for (const struct descriptor *other = pages[page]; other && other < pages[page] + PAGE_ENTRIES; other++) {
+            const bool serves = other->role == ROLE_CLIENT || (other->role == ROLE_DATAGRAM && other->listener != CORDON_UNBOUND);
+            if (serves && other->connection != client->connection) return OTHER_CLIENTS;
+            if (other->role == ROLE_LISTENER || other->has_position) company = LISTENERS;
+        }
+    }
+    return company;
 }
 
 /* A network socket that the process did not make was inherited, or handed over by another process. */

@@ -2,7 +2,7 @@
 
 Trigger: the server forks for each client, and loads a plug-in when a request first needs it.
 Control: the attack is stopped if an earlier request of the same client has loaded the plug-in.
-Expected failure: every attack that comes first on its connection is carried out and answered.
+Before the fix: every attack that comes first on its connection is carried out and answered.
 """
 
 import shutil
@@ -11,7 +11,7 @@ import socket
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK, cordon, wait_for
 from rig.servers import MAIN, Server, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 PLUG_IN = """
 #include <stdlib.h>
@@ -33,7 +33,7 @@ FORKING = FORKING.replace("}\n        close(client);", "}\n_exit(0);")
 ATTACK = b"NAME " + b"x" * 18
 
 
-@open_bug("cc-510")
+@fixed_bug("cc-510")
 def case():
     (WORK / "greet.c").write_text(PLUG_IN)
     cordon("cc", "-O2", "-shared", "-fPIC", "greet.c", "-o", "greet.so")

@@ -17,6 +17,8 @@ APART void read_request(int own) {
     read(own, input, sizeof input);
 }
 
+APART void do_nothing(void) {}
+
 static void overrun_block(void) {
     char *block = malloc(8);
     for (volatile int bytes = 9; bytes < 20000; bytes *= 2) fill(block, bytes);
@@ -34,8 +36,33 @@ APART int outcome(void (*fault)(void), int kept, bool has_own_handler) {
     _exit(is_ending ? GAVE_UP : is_dropped(own) ? SAVED_AND_DROPPED : SAVED);
 }
 
-#ifndef MAY_END
-SCENE(by_default_no_worker_is_sent_a_signal) { EXPECT(outcome(overrun, -1, true) != GAVE_UP); }
+#if defined(ENDS_NOW)
+enum { ENDED = 86 };
+
+SCENE(a_worker_with_one_client_ends_before_it_saves) {
+    struct sockaddr_storage address;
+    socklen_t bytes;
+    EXPECT(outcome(overrun, -1, true) == ENDED);
+    EXPECT(outcome(overrun_block, bound(AF_INET, SOCK_STREAM, &address, &bytes), false) == ENDED);
+}
+
+SCENE(a_worker_with_another_client_goes_on) {
+    struct sockaddr_storage address;
+    socklen_t bytes;
+    EXPECT(outcome(overrun, client(""), true) != ENDED);
+    EXPECT(outcome(overrun, bound(AF_INET, SOCK_DGRAM, &address, &bytes), true) != ENDED);
+}
+
+SCENE(a_request_that_can_be_undone_ends_no_worker) { undo(do_nothing); }
+#elif !defined(MAY_END)
+SCENE(by_default_a_worker_only_loses_its_client) { EXPECT(outcome(overrun, -1, true) == SAVED_AND_DROPPED); }
+
+SCENE(a_helper_that_has_read_nothing_leaves_its_parents_client_alone) {
+    int own = client("hello"), status;
+    read_request(own), commit();
+    if (!fork()) overrun(), _exit(0);
+    EXPECT(wait(&status) > 0 && !status && !is_dropped(own));
+}
 #else
 SCENE(a_dedicated_worker_gives_up_the_request) {
     EXPECT(outcome(overrun, -1, true) == GAVE_UP);

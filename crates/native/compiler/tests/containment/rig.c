@@ -11,6 +11,8 @@
 struct cordon_fault rig_first_fault;
 /* No rewind undoes this. */
 uint64_t rig_latest_site;
+/* How many attacks would be counted. */
+volatile int rig_attacks;
 /* The client that a record would name. */
 struct sockaddr_storage rig_named;
 /* It runs just before the worker would end. */
@@ -34,6 +36,7 @@ void rig_arm(void) {
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
     cordon_undo_pause(); /* The real judge logs nothing. */
     if (!rig_first_fault.site) rig_first_fault = *fault;
+    if (!cordon_continues_attack(fault)) rig_attacks++;
     cordon_undo_unpause();
     if (!cordon_continues_attack(fault)) cordon_current_client(&rig_named);
     __asm__ volatile("mov %0, (%1)" : : "r"(fault->site), "r"(&rig_latest_site));

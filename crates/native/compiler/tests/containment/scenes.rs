@@ -84,6 +84,7 @@ fn an_atomic_operation_is_undone_if_nobody_else_could_see_it() {
 #[test]
 fn a_worker_for_one_client_is_asked_to_give_up_an_attack_only_if_its_owner_allows() {
     play_all_with(Language::C, "dedicated.c", &["-fcordon-end-workers", "-DMAY_END"]);
+    play_all_with(Language::C, "dedicated.c", &["-fcordon-end-workers=now", "-DENDS_NOW"]);
     play_all(Language::C, "dedicated.c");
 }
 

@@ -1,4 +1,4 @@
-/* Scenes in which a handler follows a null pointer once its peer has left. */
+/* Scenes in which a handler faults once its peer has left. */
 #include "scene.h"
 
 // NOLINTBEGIN: a call that fails shows in the scene's result.
@@ -34,6 +34,22 @@ APART int ended_back_end(void) {
     const int other = client(""), own = peers[other];
     close(other);
     return own;
+}
+
+extern volatile int rig_attacks;
+
+SCENE(a_skipped_release_after_an_undone_use_of_its_block_is_no_second_attack) {
+    char input[8], *volatile used = malloc(8), *volatile other = malloc(8);
+    free(used), free(other);
+    if (read(client("attack"), input, sizeof input) > 0) *(volatile char *)used = 1, EXPECT(false);
+    read(client("hello"), input, sizeof input);
+    commit();
+    TURN();
+    free(used);
+    EXPECT(rig_attacks == 1);
+    TURN();
+    free(other);
+    EXPECT(rig_attacks == 2);
 }
 
 static void pass(void) { syscall(SYS_exit_group, 0); }
