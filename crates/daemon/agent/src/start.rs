@@ -162,7 +162,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         .with_context(|| forged_log_advice(config))?;
     verifier.warm_up(host.chain());
     let guard = Arc::new(Guard::default());
-    guard.follow_log(&host);
+    guard.follow_log(&host, None);
     let lease = host.lease().into();
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));

@@ -30,6 +30,21 @@ pub(crate) fn start_spare() -> io::Result<()> {
     Ok(())
 }
 
+/// Runs a short job on the spare thread, which costs less than starting a worker.
+pub(crate) async fn run_on_spare(job: impl FnOnce() + Send + 'static) {
+    let (is_running, has_ended) = tokio::sync::oneshot::channel::<()>();
+    give_to_spare(Box::new(move || {
+        job();
+        drop(is_running);
+    }));
+    _ = has_ended.await;
+}
+
+fn give_to_spare(job: Job) {
+    let sent = lock_mutex(&SPARE).as_ref().and_then(|it| it.send(job).ok());
+    sent.expect("an agent starts the spare thread first, and that never ends");
+}
+
 /// A build that unwinds loses the job, and keeps the thread.
 fn run(job: Job) {
     _ = catch_unwind(AssertUnwindSafe(job));
@@ -86,8 +101,7 @@ impl Workers {
             drop(state);
             self.0.has_job.notify_one();
         } else {
-            let sent = lock_mutex(&SPARE).as_ref().and_then(|it| it.send(job).ok());
-            sent.expect("an agent starts the spare thread first, and that never ends");
+            give_to_spare(job);
         }
     }
 }

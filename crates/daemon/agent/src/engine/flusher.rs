@@ -110,6 +110,11 @@ impl Flusher {
         self.is_running() && now > self.began + DISK_STUCK_AFTER
     }
 
+    /// Whether a sync or another flush waits for the running one.
+    pub fn is_awaited(&self) -> bool {
+        self.running.is_some_and(|syncs| syncs > 0 || self.due.or(self.sync_due).is_some())
+    }
+
     pub fn is_running(&self) -> bool {
         self.running.is_some()
     }
@@ -143,6 +148,23 @@ mod tests {
         flusher.finish(second * 24, true, 0);
         flusher.on_append(second * 24, 100, 100);
         assert_eq!(flusher.start(second * 60), Some(false), "a little is left to the kernel");
+    }
+
+    #[test]
+    fn a_plain_write_is_awaited_only_once_more_work_is_behind_it() {
+        let behind: [fn(&mut Flusher); 3] = [
+            |it| it.on_sync(Time::ZERO),
+            |it| it.on_append(Time::ZERO, 1, 1),
+            Flusher::sync_unasked,
+        ];
+        for more in behind {
+            let flusher = &mut Flusher::default();
+            flusher.on_append(Time::ZERO, 100, 100);
+            assert_eq!(flusher.start(FLUSH_DELAY + FLUSH_JITTER), Some(false));
+            assert!(!flusher.is_awaited());
+            more(flusher);
+            assert!(flusher.is_awaited());
+        }
     }
 
     #[test]

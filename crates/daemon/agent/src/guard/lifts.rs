@@ -29,7 +29,7 @@ impl Guard {
         let have_changed = !Arc::ptr_eq(&self.lifts(), lifts);
         if have_changed {
             write_lock(&self.table).lifts = lifts.clone();
-            self.changed.send_replace(());
+            self.on_change();
         }
         have_changed
     }

@@ -69,6 +69,27 @@ fn a_covered_variant_that_is_only_confirmed_is_not_observed_as_new() {
     assert_eq!([variant, new].map(|it| guard.is_lifted(it.build, it.bug)), [false, true]);
 }
 
+#[test]
+fn a_block_is_no_news_to_the_tables_only_if_it_orders_what_was_enforced() {
+    let [first, second] = [1, 2].map(|it| Signature { build: BuildId(0), bug: [it; 16] });
+    let (before, mut after) = (genesis_chain(), genesis_chain());
+    append(&mut after, Entry::Signature(first));
+    let table = |chain: &Chain, confirmed: &[Signature]| {
+        let mut table = SignatureTable { services: chain.shared_services(), ..Default::default() };
+        table.confirm(confirmed.iter().copied());
+        table
+    };
+    let only_orders = |confirmed: &[Signature], left: &[Signature]| {
+        let before = table(&before, confirmed);
+        let next = SignatureTable { lifts: before.lifts.clone(), ..table(&after, left) };
+        before.only_orders(&[first], &next)
+    };
+    assert!(only_orders(&[first], &[]) && only_orders(&[first, second], &[second]));
+    assert!(!only_orders(&[], &[]), "the block brings it");
+    assert!(!only_orders(&[first, second], &[]), "another is no longer enforced");
+    assert!(!only_orders(&[first], &[second]), "another is new");
+}
+
 #[tokio::test]
 async fn a_check_waits_for_a_build_that_is_loading_but_not_for_one_that_is_overdue() {
     for (time_left, has_come) in [(Time::from_secs(3600), true), (Time::ZERO, false)] {

@@ -39,6 +39,12 @@ pub(super) struct Version {
     saved_serial: Option<u64>,
 }
 
+impl Version {
+    pub fn after_saving(self, edition: &Edition) -> Self {
+        Self { saved_serial: Some(edition.serial), ..self }
+    }
+}
+
 impl Copies {
     pub fn load(api: &Path) -> Self {
         let [saved, unsaved] = [tables_path(api), unsaved_path(api)].map(|it| read(&it));
@@ -57,6 +63,11 @@ impl Copies {
         let (reviews, saved_serial) =
             (self.reviews.load(SeqCst), self.saved.get(service).map(|it| it.serial));
         Version { reviews, signatures: guard.signatures_version(service), saved_serial }
+    }
+
+    /// Whether the service's saved table is known to be current.
+    pub fn is_saved(&self, guard: &Guard, service: &str) -> bool {
+        self.saved.is_checked(service, self.version(guard, service))
     }
 
     /// The date keeps the order if the files have been lost, and the files keep it if the clock has been set back.

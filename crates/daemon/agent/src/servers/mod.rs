@@ -180,6 +180,11 @@ impl Servers {
         self.changed.send_modify(|_| {});
     }
 
+    /// A channel that is signalled at each [review](Self::review).
+    pub fn reviews(&self) -> watch::Receiver<()> {
+        self.changed.subscribe()
+    }
+
     /// The services that have a server here.
     pub fn services(&self) -> BTreeSet<String> {
         lock_mutex(&self.linked).values().map(|it| it.group.service.clone()).collect()

@@ -63,7 +63,9 @@ fn decide(agent: &Agent, service: &str, program: Option<Identity>) -> (Table, bo
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Changes {
     All,
-    /// New signatures are left out unless the host [may run a server](may_run_a_server). A lift always comes with a [review](super::Servers::review).
+    /// Those that may change a table.
+    OfTables,
+    /// Of those, new signatures are left out unless the host [may run a server](may_run_a_server). A lift always comes with a [review](super::Servers::review).
     Urgent,
 }
 
@@ -73,13 +75,15 @@ pub(super) async fn follow<F: Future<Output = ()>>(
     changes: Changes,
     mut update: impl FnMut() -> F,
 ) {
-    let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
+    let guard = &agent.guard;
+    let mut guard = if changes == Changes::All { guard.changes() } else { guard.table_changes() };
+    let mut others = agent.servers.reviews();
     loop {
         guard.mark_unchanged();
         others.mark_unchanged();
         update().await;
         tokio::select! {
-            _ = guard.changed(), if changes == Changes::All || may_run_a_server(agent) => {}
+            _ = guard.changed(), if changes != Changes::Urgent || may_run_a_server(agent) => {}
             _ = others.changed() => {}
         }
     }
@@ -185,10 +189,28 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
     has_unsaved
 }
 
+/// Keeps two jobs [`TABLE_SAVE_PAUSE`] apart. No timer runs unless the second is due sooner.
+#[derive(Default)]
+pub(super) struct Pause(Mutex<Option<Instant>>);
+
+impl Pause {
+    pub fn begin(&self) {
+        *lock_mutex(&self.0) = Some(Instant::now() + TABLE_SAVE_PAUSE);
+    }
+
+    pub async fn wait(&self) {
+        let ends = lock_mutex(&self.0).filter(|&it| Instant::now() < it);
+        if let Some(ends) = ends {
+            tokio::time::sleep_until(ends).await;
+        }
+    }
+}
+
 /// Rewrites each file whose table has changed, until the process ends.
 pub(crate) async fn keep_saving(agent: Arc<Agent>) {
-    let lane = Lane::new(1);
+    let (lane, pause) = (Lane::new(1), Pause::default());
     let save_all = || async {
+        pause.wait().await;
         let mut has_warned = false;
         loop {
             let shared = agent.clone();
@@ -200,10 +222,11 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
             }
             tokio::time::sleep(TABLE_SAVE_RETRY).await;
         }
-        tokio::time::sleep(TABLE_SAVE_PAUSE).await;
+        pause.begin();
     };
-    follow(&agent, Changes::All, || async {
-        if !services_to_save(&agent).is_empty() {
+    follow(&agent, Changes::OfTables, || async {
+        let is_saved = |service: &String| agent.servers.copies.is_saved(&agent.guard, service);
+        if !services_to_save(&agent).iter().all(is_saved) {
             let delay = agent.servers.save_delay_max.mul_f32(rand::random());
             timeout(delay, until_urgent(&agent)).await.ok();
             save_all().await;
@@ -217,11 +240,11 @@ async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
         let copies = &agent.servers.copies;
         let saved = copies.saved.get(service);
-        !copies.saved.is_checked(service, copies.version(&agent.guard, service))
+        !copies.is_saved(&agent.guard, service)
             && !awaits_log(agent, service)
             && saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved.table))
     };
-    let mut reviews = agent.servers.changed.subscribe();
+    let mut reviews = agent.servers.reviews();
     while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
     {
         reviews.changed().await.ok();
@@ -283,7 +306,8 @@ fn save_one(agent: &Agent, service: String) -> io::Result<()> {
             fs::remove_file(&file).and_then(|()| fs::File::open(&folder)?.sync_all()).ok();
         }
     })?;
-    copies.saved.set(service, edition);
+    copies.saved.set(service.clone(), edition.clone());
+    copies.saved.set_checked(&service, version.after_saving(&edition));
     agent.servers.saves.send_replace(());
     Ok(())
 }

@@ -3,31 +3,29 @@
 //! That folder is normally in memory. So a server that starts with no agent obeys a revocation, even if
 //! the disk has hung or become read-only, and has the signatures whose saving was put off.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::{fs, io};
 
 use cordon_native::link::unsaved_path;
-use tokio::time::{Instant, sleep_until};
 
-use crate::guard::lanes::Lane;
-use crate::locks::lock_mutex;
-use crate::servers::limits::TABLE_SAVE_PAUSE;
+use crate::niceness::Urgency;
 use crate::servers::tables;
 use crate::shared::Agent;
+use crate::workers::run_on_spare;
 
-/// It has a lane of its own, because the one that saves may be stuck.
+/// It does not share a thread with the saving, which may be stuck.
 ///
-/// Every host does this for every signature, and waking a thread costs it more than the work does. So all the services
-/// share one job, and no timer runs unless another job follows within the pause.
+/// Every host that may run a server does this for every signature, and waking a thread costs it more than the work does.
+/// So all the services share one job, which starts no thread.
 pub(super) async fn keep_noting(agent: Arc<Agent>) {
-    let (lane, paused_until) = (Lane::new(1), Mutex::new(Instant::now()));
+    let (copies, pause) = (&agent.servers.copies, tables::Pause::default());
     let note_all = || async {
-        let until = *lock_mutex(&paused_until);
-        if Instant::now() < until {
-            sleep_until(until).await;
-        }
-        let mut services = agent.servers.copies.saved.services();
-        services.retain(|service| !tables::awaits_log(&agent, service));
+        pause.wait().await;
+        let needs_no_note = |service: &str| {
+            copies.unsaved.get(service).is_none() && copies.is_saved(&agent.guard, service)
+        };
+        let mut services = copies.saved.services();
+        services.retain(|it| !needs_no_note(it) && !tables::awaits_log(&agent, it));
         if services.is_empty() {
             return;
         }
@@ -37,8 +35,8 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
                 tracing::warn!(%error, "cannot note a revocation for servers that start without an agent");
             }
         };
-        lane.turn().await.run(note_each).await;
-        *lock_mutex(&paused_until) = Instant::now() + TABLE_SAVE_PAUSE;
+        run_on_spare(|| Urgency::Usual.run(note_each)).await;
+        pause.begin();
     };
     let follow_saves = async {
         let mut saves = agent.servers.saves.subscribe();

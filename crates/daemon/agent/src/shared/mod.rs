@@ -130,6 +130,10 @@ impl Agent {
     /// Queues an event for the engine, and wakes the engine.
     pub fn post(&self, event: EngineEvent) {
         lock_mutex(&self.events).push_back(event);
+        self.wake();
+    }
+
+    pub fn wake(&self) {
         self.waker.wake().expect("an eventfd can always be written");
     }
 

@@ -9,7 +9,7 @@ use crate::shared::Agent;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) async fn keep_noting(agent: Arc<Agent>) {
-    let mut changes = agent.guard.changes();
+    let (mut changes, mut reviews) = (agent.guard.changes(), agent.servers.reviews());
     let mut is_failing = false;
     loop {
         if let Err(error) = note(agent.clone()).await {
@@ -19,7 +19,11 @@ pub(crate) async fn keep_noting(agent: Arc<Agent>) {
             tokio::time::sleep(RETRY_AFTER).await;
         } else {
             is_failing = false;
-            let Ok(()) = changes.changed().await else { return };
+            // An override comes with a review. Most hosts have none, and a signature must not wake their API's thread.
+            tokio::select! {
+                _ = changes.changed(), if !agent.guard.overrides().is_empty() => {}
+                _ = reviews.changed() => {}
+            }
         }
     }
 }
