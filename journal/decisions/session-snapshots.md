@@ -21,7 +21,8 @@ A server that forks was never rewound. Each of PostgreSQL's 170 trials started i
 
 - **An opening** is a listener and perhaps a login. It is made when a search first needs it, or ahead on a host that keeps a fork ready. It is kept only if it has forked, logged in or started a worker.
 - **The session is the youngest process that holds the connection,** if that has one thread.
-- **A fault there is real,** since the other processes might have been paused. A trial with no fault counts only if it has neither written to one of them nor signalled one. Otherwise it is played again in the whole server.
+- **A fault there is real,** since the other processes might have been paused. A trial with no fault counts only if none of them could have woken. It must not have signalled one, left anything unread in a pipe, pair or eventfd from before the snapshot, or reached the time of their first timer. Otherwise it is played again in the whole server.
+- **There is no session** if another process holds a lock, or waits on a futex in shared memory.
 - **A transcript fits** if it has one client, and no clock, address or random bytes that the opening would have taken.
 - **A login is first tried with no TLS before it.** A handshake's terms are the client's, so no snapshot can follow one. If the account needs TLS, the opening has no login, and each trial does both.
 - **Nobody consents to an opening's calls,** so the library itself refuses a signal to any process that the opening did not make.
@@ -31,6 +32,8 @@ A server that forks was never rewound. Each of PostgreSQL's 170 trials started i
 sshd had no session at first. It sleeps for a few milliseconds to hide how long a login took, so the login was not over when the server fell idle. The clock now runs while a login has left a thread asleep, in every replay.
 
 Half of PostgreSQL's first searches then failed their last check, and began again in the whole server. Once that had hung up on a spoiled request for TLS, the transcript's handshake opened a second connection, which a session cannot take. No recording means that, so such a handshake now does nothing.
+
+**The first rule leaked.** It took only a write or a signal for a call on another process. A tester's server looked an unknown token up through a helper, by shared memory, a semaphore, a spool file or a lock. No helper answered in the snapshot, so the real token seemed needed, and stayed in the evidence. Among 250 needed words, the sample of four rarely noticed. The rule now asks what could wake the others, and not how the session speaks to them. The tester's own remedy, to play each part that stays in the whole server, is as sound, and would cost sshd about fifty whole replays.
 
 ## Measurements
 

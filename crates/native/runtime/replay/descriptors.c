@@ -21,6 +21,8 @@ static struct descriptor {
     bool semaphore, renewed;
 } descriptors[DESCRIPTORS_MAX];
 static size_t descriptor_count;
+/* Whether processes that replays lack may hold both ends of a pipe too, as a session's relatives do. */
+static bool has_relatives;
 
 static struct watch {
     int set, target;
@@ -111,6 +113,7 @@ void move_descriptors(const struct stat *packed, int file) {
 
 void survey_descriptors(int rules) {
     descriptor_count = watch_count = 0;
+    has_relatives = opens_session && world->forks;
     const size_t count = list_numbers("/proc/thread-self/fd", numbers, DESCRIPTORS_MAX);
     for (size_t at = 0; at < count; at++)
         if (numbers[at] != rules && numbers[at] != channel) survey(numbers[at]);
@@ -179,7 +182,8 @@ static void renew_object(struct descriptor *first) {
         if (same_object(it, first)) replace(it, ends[it->end]);
     /* An end that another process held stays open, or the server would think that its master had died. */
     for (int end = 0; end < 2; end++) {
-        if (!used[end] && ends[end] >= 0) tell(MESSAGE_LOOSE_END, 0, 0, ends[end]);
+        const bool may_be_read = has_relatives && (first->kind == SOCKET_PAIR || (!end && (first->kind == PIPE || first->kind == EVENTS)));
+        if ((!used[end] || may_be_read) && ends[end] >= 0) tell(MESSAGE_LOOSE_END, 0, 0, ends[end]);
         RAW(close, ends[end]);
     }
 }

@@ -117,6 +117,12 @@ void renew_locks(void) {
     if (knows_inodes) learn_inodes();
 }
 
+bool others_hold_locks(void) {
+    for (unsigned at = 0; at < table->count; at++)
+        if (table->locks[at].process != virtual_process) return true;
+    return false;
+}
+
 void move_locks(uint64_t from, uint64_t to) {
     for (unsigned at = 0; at < table->count; at++)
         if (table->locks[at].inode == from) table->locks[at].inode = to;

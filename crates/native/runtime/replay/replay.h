@@ -347,6 +347,7 @@ void drop_locks(bool all);
 void note_new_descriptor(int descriptor);
 /* This follows `renew_descriptors`. */
 void renew_locks(void);
+bool others_hold_locks(void);
 /* A file has a new inode. */
 void move_locks(uint64_t from, uint64_t to);
 /* This comes before the fork that makes `child`. */

@@ -112,7 +112,7 @@ static void become_session(const int *received) {
 
 static bool is_whole_session(void) {
     int threads[2];
-    return opens_session && holds_client() && list_numbers("/proc/self/task", threads, COUNT(threads)) == 1;
+    return opens_session && holds_client() && !others_hold_locks() && list_numbers("/proc/self/task", threads, COUNT(threads)) == 1;
 }
 
 /* Returns in each trial. A trial can take its rewinder over, so that is confined as any replay is, and holds nothing

@@ -44,6 +44,8 @@ pub struct Outlook {
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
     pub silent_events: usize,
     pub handshakes: Handshakes,
+    /// Whether a session has ever waited while some other process had cause to wake.
+    pub has_stirred_others: bool,
 }
 
 /// How far a replay got.
@@ -88,6 +90,7 @@ pub fn play(
     if watch.peers.has_open_connection() {
         let was_held = watch.peers.server_holds_connection();
         linger(watch, &LINGER_MS)?;
+        outlook.has_stirred_others |= progress.opening.is_some() && watch.has_stirred_others();
         let is_silent = outlook.silent_events > 0 && !watch.peers.has_answered;
         outlook.has_timed_out = was_held
             && !watch.peers.server_holds_connection()
@@ -97,6 +100,7 @@ pub fn play(
         flush(watch)?;
     }
     linger(watch, &AFTER_CLOSING_MS)?;
+    outlook.has_stirred_others |= progress.opening.is_some() && watch.has_stirred_others();
     outlook.has_timer |= has_timer(watch)?;
     outlook.is_unread = watch.peers.has_unread_input();
     outlook.is_stuck = watch.peers.server_holds_connection();
@@ -142,6 +146,7 @@ pub fn play_events(
             !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
         progress.answered.extend((!is_silent).then_some(position));
         outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
+        outlook.has_stirred_others |= progress.opening.is_some() && watch.has_stirred_others();
         watch.check_budget_if_due()?;
     }
     Ok(())

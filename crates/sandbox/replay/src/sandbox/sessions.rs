@@ -2,8 +2,8 @@
 //!
 //! A fork of the snapshot accepts one client and is sent one of the build's logins. It has then seen nothing that the
 //! server's owner did not write, so the process that holds the connection can become a snapshot in its turn. Its replays
-//! lack the other processes, as if those were paused. So a fault there is real, but the absence of one shows nothing if
-//! the session has turned to them. Only searches use sessions, and they check their evidence in the whole server.
+//! lack the other processes, as if those were paused. So a fault there is real, but the absence of one counts only if
+//! none of them could have woken: by a timer, a signal, a descriptor or a futex. Only searches use sessions, and they check their evidence in the whole server.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -107,16 +107,20 @@ impl<'a> Shortcut<'a> {
             Self::Rewinder(it) => it.opening().filter(|it| Opening::of(transcript) == Some(*it)),
         };
         let outcome = opening.and_then(|opening| {
-            let outcome = play(&*whole.session(opening)?);
-            outcome.inspect_err(|_| whole.sessions.forget(opening)).ok()
+            let session = whole.session(opening)?;
+            let outcome = play(&session).inspect_err(|_| whole.sessions.forget(opening)).ok()?;
+            let was_alone = outcome.uptime_ns < session.alone_until_ns
+                && !outcome.outlook.has_stirred_others
+                && !outcome.heard.has_met_limit();
+            let counts = match (&outcome.stop, self) {
+                (Some(Stop::Faulted), Self::ForFault) | (_, Self::Alone) => true,
+                (_, Self::ForFault) | (Some(Stop::Failed(_) | Stop::Hung), _) => false,
+                _ => was_alone,
+            };
+            counts.then_some(outcome)
         });
-        let counts = |it: &Outcome| match (&it.stop, self) {
-            (Some(Stop::Faulted), _) | (_, Self::Alone) => true,
-            (_, Self::ForFault) | (Some(Stop::Failed(_) | Stop::Hung), _) => false,
-            _ => !it.called_for_help && !it.heard.has_met_limit(),
-        };
         let unplayed = || Outcome { stop: Some(Stop::Ended), ..Outcome::default() };
-        outcome.filter(counts).or_else(|| matches!(self, Self::Alone).then(unplayed))
+        outcome.or_else(|| matches!(self, Self::Alone).then(unplayed))
     }
 }
 
@@ -203,9 +207,17 @@ impl Snapshot {
             signal(process, WAKE_SIGNAL);
             watch.settle()?;
             if watch.heard.frozen {
+                // Only the others now say when they want to wake.
+                watch.wake_all()?;
+                let alone_until_ns = watch.world.get(Word::EarliestNs)?;
+                if watch.tasks.may_await_shared_word(process) {
+                    return Ok(None);
+                }
                 let others = watch.tasks.processes().into_iter().filter(|it| *it != process);
                 others.for_each(|it| signal(it, libc::SIGKILL));
-                return Ok(Some(self.of_session(watch, fork.id, root, opening)?));
+                let mut session = self.of_session(watch, fork.id, root, opening)?;
+                session.alone_until_ns = alone_until_ns;
+                return Ok(Some(session));
             }
         }
         Ok(None)

@@ -76,6 +76,7 @@ pub struct Outcome {
     pub needs_missing_file: bool,
     /// Whether any time passed, as it does at each reading of the clock.
     pub clock_moved: bool,
+    pub uptime_ns: u64,
     /// The first call that the sandbox refused before there was any input.
     pub refused_in_start_up: Option<u32>,
 }
@@ -120,6 +121,8 @@ pub struct Snapshot {
     pub(super) can_rewind: bool,
     pub(super) has_sessions: bool,
     pub(super) sessions: Sessions,
+    /// For a session, the uptime at which the first of the server's other processes would wake by itself.
+    pub(super) alone_until_ns: u64,
     pub unknown_paths: BTreeSet<String>,
     pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
@@ -263,6 +266,7 @@ impl Snapshot {
             refused: watch.heard.refused,
             has_sessions: watch.heard.has_sessions && watch.harness.is_none(),
             sessions: Sessions::default(),
+            alone_until_ns: u64::MAX,
             harness: watch.harness,
             supplies,
             maker,
@@ -473,6 +477,7 @@ impl Snapshot {
             stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),
             called_for_help: watch.has_called_for_help(),
             clock_moved: watch.world.get(Word::UptimeNs)? != self.uptime_ns,
+            uptime_ns: watch.world.get(Word::UptimeNs)?,
             other_ways: watch.world.get(Word::Doubted)?.min(OTHER_WAYS_MAX),
             heard: std::mem::take(&mut watch.heard),
             ..outcome

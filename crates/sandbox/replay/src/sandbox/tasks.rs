@@ -269,6 +269,23 @@ impl Tasks {
         living
     }
 
+    /// Whether any thread may be waiting for another process to change a word of their shared memory.
+    pub fn may_await_shared_word(&mut self, except: i32) -> bool {
+        self.list();
+        let awaits = |thread: &Thread| {
+            let call = fs::read_to_string(thread.path("syscall")).ok()?;
+            let mut words = call.split_whitespace();
+            if words.next()?.parse() != Ok(libc::SYS_futex) {
+                return Some(false);
+            }
+            let operation = i64::from_str_radix(words.nth(1)?.strip_prefix("0x")?, 16).ok()?;
+            Some(operation & i64::from(libc::FUTEX_PRIVATE_FLAG) == 0)
+        };
+        let is_alive =
+            |it: &&Thread| it.process != except && it.read().is_some_and(|it| it.state != b'Z');
+        self.threads.iter().filter(is_alive).any(|it| awaits(it).unwrap_or(true))
+    }
+
     /// Makes the threads look at their world again if `chosen` has the bit for their id modulo 64. They
     /// were all just seen asleep, so the ids are still theirs.
     pub fn wake(&self, chosen: u64) {

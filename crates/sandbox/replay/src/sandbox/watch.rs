@@ -331,10 +331,19 @@ impl Watch {
 
     /// Returns whether the server has written to a process that replays lack, such as its master.
     pub fn has_called_for_help(&self) -> bool {
+        self.has_loose_end(|events| events == PollFlags::IN)
+    }
+
+    /// Whether it has written to such a process, or has closed what leads to one.
+    pub fn has_stirred_others(&self) -> bool {
+        !self.loose_ends.is_empty() && self.has_loose_end(|events| !events.is_empty())
+    }
+
+    fn has_loose_end(&self, with: fn(PollFlags) -> bool) -> bool {
         let mut ends: Vec<_> =
             self.loose_ends.iter().map(|it| PollFd::new(it, PollFlags::IN)).collect();
         _ = poll(&mut ends, Some(&Timespec::default()));
-        ends.iter().any(|end| end.revents() == PollFlags::IN)
+        ends.iter().any(|end| with(end.revents()))
     }
 
     /// Whether a process that the replay made has ended, although it neither exited nor was told to by another.

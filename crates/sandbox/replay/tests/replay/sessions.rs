@@ -9,8 +9,8 @@ use cordon_replay::{Clients, Keep, minimise};
 
 use crate::common::*;
 
-fn accounts(stranger: u32, settings: &str) -> Running {
-    let service = Service::new(&stranger.to_string(), settings).with("login", "user throwaway\n");
+fn accounts(argument: &str) -> Running {
+    let service = Service::new(argument, "logins = ['login']").with("login", "user throwaway\n");
     fs::remove_file(service.path().join("server")).unwrap();
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/servers/accounts.c");
     compile(service.path(), &[source, "-o", "server"]);
@@ -19,8 +19,8 @@ fn accounts(stranger: u32, settings: &str) -> Running {
 
 /// The evidence for a real user's request, as text, and how many trials a later search rewinds. None does if
 /// a trial of the first has differed from the whole server.
-fn evidence(request: &str) -> (String, u64) {
-    let server = accounts(0, "logins = ['login']");
+fn evidence(way: &str, request: &str) -> (String, u64) {
+    let server = accounts(way);
     let rehearsed = [open(1), Event::new_note(Event::LOGIN_NOTE, &[0]), data(1, request)];
     let verdict = server.sandbox.replay(&transcript(&rehearsed), CPU);
     let Verdict::Faulted(faults) = verdict else { panic!("{verdict:?}") };
@@ -36,7 +36,7 @@ fn evidence(request: &str) -> (String, u64) {
 
 #[test]
 fn trials_behind_a_login_are_rewound() {
-    let (found, rewound) = evidence("open boom cached secret1 secret2 secret3\n");
+    let (found, rewound) = evidence("0", "open boom cached secret1 secret2 secret3\n");
     assert!(!found.contains("secret") && !found.contains("hunter2"), "{found}");
     assert!(rewound > 0);
 }
@@ -44,13 +44,24 @@ fn trials_behind_a_login_are_rewound() {
 /// Without that word the session waits for its monitor, which its snapshot lacks.
 #[test]
 fn a_word_goes_though_it_spares_the_session_a_question() {
-    let (found, rewound) = evidence("open boom cached\n");
+    let (found, rewound) = evidence("0", "open boom cached\n");
     assert!(!found.contains("cached") && rewound > 0, "{found}");
 }
 
 #[test]
+fn a_word_goes_however_the_session_reaches_a_helper() {
+    for (way, has_session) in [("timer", true), ("pipe", true), ("futex", false), ("lock", false)] {
+        let (found, rewound) = evidence(way, "open boom cached\n");
+        assert!(
+            !found.contains("cached") && (rewound > 0) == has_session,
+            "{way}: {rewound}, {found}"
+        );
+    }
+}
+
+#[test]
 fn a_fault_in_another_process_is_sought_in_the_whole_server() {
-    let (found, rewound) = evidence("tell boom secret1 secret2\n");
+    let (found, rewound) = evidence("0", "tell boom secret1 secret2\n");
     assert!(!found.contains("secret") && rewound == 0, "{found}");
 }
 
@@ -58,7 +69,7 @@ fn a_fault_in_another_process_is_sought_in_the_whole_server() {
 #[test]
 fn an_opening_signals_no_stranger() {
     let mut stranger = Command::new("sleep").arg("3600").spawn().unwrap();
-    let server = accounts(stranger.id(), "logins = ['login']");
+    let server = accounts(&stranger.id().to_string());
     server.sandbox.keep(Keep::Fork).unwrap();
     stranger.kill().unwrap();
     let status = stranger.wait().unwrap();
