@@ -29,3 +29,17 @@ so no order can keep the deadline against thousands. Taking the newest first wou
 **Cost.** A host runs up to six replays for peers at once, and not two, and its queues hold 32 MiB and not 16. Neither depends on the size of the fleet. Liars can have one corroborated replay each run without a pause, before they are banned.
 
 **Test.** The tests in `crates/protocol/host/tests/host/admission/junk.rs`. What remains is in `crowds_of_liars.rs` beside it, and is expected to fail.
+
+## Warm witnesses that lie
+
+An independent tester found this on the day that [few witnesses became warm](../decisions/warm-sandboxes.md). A datacenter's warm witnesses head each other's lists, so their false candidates are all trusted.
+A correct detector there must go beyond them for its reports, so its candidate is not. In virtual time, with 8,000 hosts, 120 liars and one false candidate from each of 80:
+
+| The liars are | With false replays of 35 ms | Of 100 ms |
+|---|---|---|
+| Any hosts of that datacenter | 40 ms | 40 ms |
+| One detector's first witnesses, under the rule before | 1.17 s | 1.08 s |
+| The warm witnesses | 1.59 s | 2.06 s |
+
+The same liars now delay every detector of that service and datacenter, and no longer only one. Other datacenters' took 265 ms at most. The test is `one_datacenters_warm_witnesses_cannot_make_its_detectors_late`.
+A second trusted list, of far hosts, might mend it, but the search would have to prefer those to quicker near ones.

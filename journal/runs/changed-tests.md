@@ -1208,7 +1208,7 @@ A second reader read these diffs, and did not run them.
 
 | Change | Verdict |
 |---|---|
-| `a_server_that_forks_for_each_client_has_ordinary_forks` asserted that no trial was rewound. Such a server's trials now are, so it asserts the opposite, under a new name. Its check for secrets is unchanged | Awaits a second reader |
+| `a_server_that_forks_for_each_client_has_ordinary_forks` asserted that no trial was rewound. Such a server's trials now are, so it asserts the opposite, under a new name. Its check for secrets is unchanged | As strict, by a second reader |
 
 ## Leaks of the search
 

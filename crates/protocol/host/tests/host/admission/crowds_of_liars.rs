@@ -93,4 +93,37 @@ mod known_bugs {
             assert!(took <= DEADLINE, "network-6: a lone detector is late, at {took:?}");
         }
     }
+
+    /// Two in three of the `liars` send a false candidate, with the reports of the rest. The detector is in their datacenter.
+    fn beside(chain: &Chain, liars: &[HostId]) -> Time {
+        let mut world = World::start(chain, |host| !liars.contains(&host));
+        let is_sender = |host: &HostId| !host.0.is_multiple_of(3);
+        for (bug, liar) in (2..).zip(liars.iter().copied().filter(is_sender)) {
+            let accomplices = witnesses(chain, liar, BuildId(0))
+                .filter(|it| liars.contains(it) && !is_sender(it));
+            let reporters = accomplices.take(10).chain([liar]).collect();
+            let message = candidate(chain, bug, input(0, 100, 1000), reporters);
+            for to in chain.committee().hosts() {
+                world.send(liar, to, Time::ZERO, message.clone());
+            }
+        }
+        world.run(ms(50));
+        let is_near = |it| chain.fleet().datacenter_of(it) == chain.fleet().datacenter_of(liars[0]);
+        let detector = ordinary(chain).find(|&it| is_near(it) && !liars.contains(&it)).unwrap();
+        world.detect(detector, input(1, 1, 1000));
+        world.wait_until_confirmed(1, ms(6000))
+    }
+
+    #[test]
+    #[should_panic(expected = "network-6: late beside lying warm witnesses")]
+    fn one_datacenters_warm_witnesses_cannot_make_its_detectors_late() {
+        let chain = genesis(3600, HOUR);
+        let hosts = ordinary(&chain).filter(|&it| chain.fleet().datacenter_of(it) == Some(1));
+        let (warm, cold): (Vec<_>, Vec<_>) =
+            hosts.partition(|&it| chain.witnesses_of(BuildId(0)).is_warm(chain.fleet(), it));
+        assert!(beside(&chain, &cold[..warm.len()]) <= DEADLINE, "the control");
+        let took = beside(&chain, &warm);
+        assert!(took < ms(6000), "the control, which is that it is confirmed at all");
+        assert!(took <= DEADLINE, "network-6: late beside lying warm witnesses, at {took:?}");
+    }
 }
