@@ -16,8 +16,10 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from itertools import cycle, pairwise
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2]))
@@ -138,6 +140,37 @@ def settle(pid: int) -> None:
     print("it was still starting sandboxes")
 
 
+def busy_seconds() -> float:
+    """The processor time so far of the cores that this program may use."""
+    rows = [it.split() for it in Path("/proc/stat").read_text().splitlines()]
+    ours = [it for it in rows if it[0] in {f"cpu{core}" for core in os.sched_getaffinity(0)}]
+    return sum(int(ticks) for it in ours for ticks in it[1:4]) / os.sysconf("SC_CLK_TCK")
+
+
+@contextmanager
+def neighbours() -> Iterator[Callable[[int], list[int]]]:
+    """Fills each core with a busy loop, outside the agents' scheduling groups. Yields a way to go on measuring them."""
+    commands = [["taskset", "-c", str(it), "yes"] for it in os.sched_getaffinity(0)]
+    loops = [subprocess.Popen(it, stdout=-3, start_new_session=True) for it in commands]
+
+    def read() -> tuple[float, float]:
+        ran_ns = sum(int(Path(f"/proc/{it.pid}/schedstat").read_text().split()[0]) for it in loops)
+        return ran_ns / 1e9 / len(loops), time.monotonic()
+
+    def kept(windows: int) -> list[int]:
+        for _ in range(windows):
+            time.sleep(max(0, readings[-1][1] + 3 - time.monotonic()))
+            readings.append(read())
+        return [round(100 * (b[0] - a[0]) / (b[1] - a[1])) for a, b in pairwise(readings)][-windows:]
+
+    readings = [read()]
+    try:
+        yield kept
+    finally:
+        for loop in loops:
+            loop.kill()
+
+
 def measure(own: list[list[Path]], others: list[Path], apis: list[str]) -> None:
     for folder in (it for versions in own for it in versions[1:]):
         operate("upgrade", folder)
@@ -175,11 +208,22 @@ def measure(own: list[list[Path]], others: list[Path], apis: list[str]) -> None:
     held = len(list(home.glob("data/modules/*.module")))
     print(f"it holds {held} builds in {disk_mb} MB of disk and {memory_mb(agent.pid)} MB of memory; peak {peak_mb} MB")
 
-    ports = [serve(detector, it, "always") for it in others[:: max(1, len(others) // 20)][:20]]
-    time.sleep(10)
-    print("twenty outbreaks at once:", outbreak([*apis, str(api)], ports, LONG_VALUE))
-    os.kill(member["pid"], 15)
-    within(60, lambda: not Path(member["api"]).exists())
+    apis = [*apis, str(api)]
+    for first, hosts in enumerate([[it for it in apis if it != member["api"]], [detector]]):
+        attacked = others[first :: max(2, len(others) // 20)][:20]
+        ports = [serve(host, it, "always") for host, it in zip(cycle(hosts), attacked)]
+        time.sleep(10)
+        used = busy_seconds()
+        took = outbreak(apis, ports, LONG_VALUE)
+        print(f"twenty outbreaks at once, on {len(hosts)} hosts: {took}, in {busy_seconds() - used:.1f} s of the cores")
+    with neighbours() as kept:
+        print("neighbours keep, in % for each 3 s: at rest", kept(1), end="; ")
+        os.kill(member["pid"], 15)
+        within(60, lambda: not Path(member["api"]).exists(), 0.01)
+        children.append(restarted := subprocess.Popen(member["command"], stdout=-3, stderr=-3, start_new_session=True))
+        print("from a member's stop and start", kept(3))
+    restarted.terminate()
+    restarted.wait()
     for _ in range(3):
         began = time.monotonic()
         children.append(restarted := subprocess.Popen(member["command"], stdout=-3, stderr=-3))
@@ -197,7 +241,7 @@ def main() -> None:
     if not (WORK / "depot").exists():
         (WORK / "start_up.c").write_text(START_UP)
         cordon("cc", "-O2", ROOT / "services/depot/depot.c", WORK / "start_up.c", "-o", WORK / "depot")
-    pool, shape = ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))), tuple(map(float, options.other.split(",")))
+    pool, shape = ThreadPoolExecutor(min(16, len(os.sched_getaffinity(0)))), tuple(map(float, options.other.split(",")))
     own = list(pool.map(lambda it: [service(f"own{it}", nth, OWN_SHAPE) for nth in range(VERSIONS)], range(OWN)))
     others = list(pool.map(lambda it: service(f"s{it}", 0, shape), range(options.builds - OWN * VERSIONS)))
     if options.only_build:

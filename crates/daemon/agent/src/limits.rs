@@ -454,8 +454,8 @@ pub const NAMESPACES_BYTES: u64 = 512 << 10;
 /// A program that takes more processor time than this to start would make its witnesses late, so it gets room first.
 pub const SLOW_START_UP: Duration = Duration::from_millis(200);
 
-/// On a busy machine, starts in the background take this share of the cores. No rest between two is longer than this.
-pub const WARMING_SHARE: f64 = 0.1;
+/// On a busy machine, chores in the background take this share of the cores. No rest between two is longer than this.
+pub const WARMING_SHARE: f64 = 0.05;
 pub const WARMING_REST_MAX: Duration = Duration::from_secs(10);
 
 /// A machine with this many cores starts two sandboxes at a time in the background, and a smaller one starts one.
@@ -477,10 +477,9 @@ pub const STANDBY_FOR: Duration = Duration::from_secs(30);
 pub const STANDBY_COST_FACTOR: u32 = 20;
 pub const STANDBY_COST_MIN: Duration = Duration::from_secs(5);
 
-/// A witness allows a burst of about four, and a member one of twenty. Further notices are ignored.
+/// A witness allows a burst of about four, and a member one of twenty that take half a second each. Further notices are ignored.
 pub const STANDBY_BURST: Duration = Duration::from_secs(20);
-pub const MEMBER_STANDBY_BURST: Duration = Duration::from_secs(120);
-pub const STANDBY_STARTS_AT_ONCE: usize = 4;
+pub const MEMBER_STANDBY_BURST: Duration = Duration::from_secs(200);
 
 /// In a fleet with no more builds than this, members are taken to have them all warm, and get no notice.
 pub const BUILDS_ALWAYS_WARM_ON_MEMBERS: usize = 16;

@@ -210,7 +210,10 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, tasks: Option<Handle>) -> 
         workers: Workers::new("worker", crate::limits::WORKERS_MAX),
         programs,
         used_services,
-        standby_starts: Lane::at(Urgency::Check, crate::limits::STANDBY_STARTS_AT_ONCE),
+        standby_starts: Lane::at(
+            Urgency::Check,
+            std::thread::available_parallelism().map_or(1, usize::from),
+        ),
         warming: Warming::new(config),
         sandboxes: Mutex::default(),
         failed_replays: Mutex::default(),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use cordon_host::Need;
 use cordon_ledger::Digest;
-use cordon_replay::{Error, Keep, Kept, Sandbox};
+use cordon_replay::{Error, Keep, Kept, Sandbox, own_time};
 use cordon_sandbox::Program;
 
 use crate::files::config::Config;
@@ -134,9 +134,8 @@ impl Warming {
             share(self.budgets[usize::from(duties.is_member)], duties.is_member, &claims);
         shares.retain(|&(at, level)| {
             let (module, claim) = (loaded[at].0.0, &claims[at]);
-            // A detector's start must not wait for a slow one of less importance.
-            let warmers =
-                if claim.is_detected || self.cores >= CORES_FOR_TWO_WARMERS { 2 } else { 1 };
+            // A detector's start must not wait for a slow chore of less importance, or for its rest.
+            let warmers = warmers(self.cores) + usize::from(claim.is_detected);
             (duties.has_been_ready || level == Keep::Fork)
                 && state.busy.len() < warmers
                 && !(state.busy.contains(&module) || state.failed.contains_key(&module))
@@ -180,12 +179,18 @@ impl Warming {
 
     pub fn run(&self, chore: Chore) -> Result<(), Error> {
         let kept = || chore.program.native().map(Sandbox::kept).unwrap_or_default();
-        let was_running = kept().is_running;
+        let (was_running, began, used) = (kept().is_running, Instant::now(), own_time());
         let outcome = chore.program.native().map_or(Ok(()), |it| chore.work.run(it));
-        if let Some(cost) =
-            kept().cost.filter(|_| kept().is_running && !was_running && !chore.is_for_detector)
-        {
-            std::thread::sleep(rest_after(cost.start_up, self.cores, runnable_threads()));
+        // Unpacking and hashing take this thread's time. A program's start and its end take the program's.
+        let took = match (was_running, kept()) {
+            (false, Kept { is_running: true, cost: Some(cost), .. }) => {
+                own_time() - used + cost.start_up
+            }
+            (true, Kept { is_running: false, .. }) => began.elapsed(),
+            _ => own_time() - used,
+        };
+        if !chore.is_for_detector {
+            std::thread::sleep(rest_after(took, self.cores, runnable_threads()));
         }
         let mut state = lock_mutex(&self.state);
         state.busy.remove(&chore.module);
@@ -219,10 +224,14 @@ impl Work {
     }
 }
 
-/// Niceness counts only within a scheduling group, and the servers may have their own. So on a busy machine a start that
-/// `took` this long is followed by a rest, which holds the starts to their share of its cores.
+fn warmers(cores: usize) -> usize {
+    if cores >= CORES_FOR_TWO_WARMERS { 2 } else { 1 }
+}
+
+/// Niceness counts only within a scheduling group, and the servers may have their own. So on a busy machine a chore that
+/// `took` this long is followed by a rest, which holds all chores together to their share of its cores.
 fn rest_after(took: Duration, cores: usize, runnable_threads: usize) -> Duration {
-    let period = took.div_f64(WARMING_SHARE * cores as f64);
+    let period = took.div_f64(WARMING_SHARE * cores as f64 / warmers(cores) as f64);
     let is_busy = runnable_threads > cores;
     period.saturating_sub(took).min(WARMING_REST_MAX) * u32::from(is_busy)
 }
@@ -237,10 +246,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_small_and_busy_machine_rests_between_starts() {
+    fn only_a_small_and_busy_machine_rests_between_chores() {
         let rest =
             |cores, runnable| rest_after(Duration::from_millis(300), cores, runnable).as_millis();
-        assert_eq!([rest(1, 2), rest(5, 6)], [2700, 300]);
-        assert_eq!([rest(5, 3), rest(16, 99)], [0, 0]);
+        assert_eq!([rest(1, 2), rest(5, 6), rest(20, 21)], [5700, 900, 300]);
+        assert_eq!([rest(5, 3), rest(40, 99)], [0, 0]);
     }
 }

@@ -63,6 +63,7 @@ pub(crate) use rewinding::{Rewinder, Rewinders};
 pub(crate) use sessions::{Opening, Shortcut};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
 pub(crate) use start_up::with_output;
+pub use tasks::own_time;
 pub use tls::AnyServer;
 pub(crate) use trials::{Played, TrialKey, Trials};
 pub(crate) use watch::Stop;
