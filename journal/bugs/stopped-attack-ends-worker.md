@@ -49,7 +49,9 @@ It did not matter whether the variant had first used the name at an unsigned sit
 The first version went by the function's name alone. A tester at once had one skipped that also filled its caller's buffer, so the attacker was sent the last client's reply, and one that posted a semaphore, so the server hung.
 An effect on the object is due once, and any other is due at each call. So the function may store only to the object, and pass only the object's parts to callbacks and to other releases. Those callees are still trusted by their names, since they may be in other files.
 
-A skipped release also spares live objects, whose counts a second one would have lowered again. Both rules have tests in `leaking.rs`, which fail without them.
+The tester then had `lock_release(text->lock)` pass for a release, which hung a server that used to run on. So a release is now skipped only if it cannot run, where the worker used to end, and such a name does not count. A callback that unlocks for the caller would still hang the server then.
+
+Both rules have tests in `leaking.rs`, which fail without them.
 The lab's outbreak of that bug alone, with 24 hosts, ten servers and seed 3, lost three servers before and none after.
 
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.

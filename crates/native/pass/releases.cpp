@@ -25,7 +25,11 @@ bool hasWord(StringRef name, StringRef word) {
 }
 
 bool namesFree(StringRef name) { return hasWord(name, "free") || name.starts_with("_ZdlPv") || name.starts_with("_ZdaPv"); }
-bool namesRelease(StringRef name) { return namesFree(name) || hasWord(name, "release") || hasWord(name, "destroy") || hasWord(name, "unref"); }
+
+bool namesRelease(StringRef name) {
+    const bool namesLock = name.contains_insensitive("mutex") || name.contains_insensitive("sem") || name.contains_insensitive("lock");
+    return namesFree(name) || hasWord(name, "destroy") || hasWord(name, "unref") || (hasWord(name, "release") && !namesLock);
+}
 
 // Whether the function's caller could tell that this has run.
 bool hasEffect(const Instruction &instruction) {

@@ -561,8 +561,6 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
 }
 /* Has a fault judged, and contained if it must stop. It returns whether it was. */
 bool cordon_raise(struct cordon_fault fault, bool intact);
-/* The same for a release. `block` is the freed block if the release can be skipped, and otherwise null. */
-bool cordon_raise_release(struct cordon_fault fault, const char *block);
 /* Why an object is blamed. */
 enum blame {
     BLAME_OWN,    /* The access is known to be meant for it. */

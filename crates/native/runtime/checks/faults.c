@@ -62,12 +62,6 @@ bool cordon_raise(struct cordon_fault fault, bool intact) {
     return is_contained;
 }
 
-bool cordon_raise_release(struct cordon_fault fault, const char *block) {
-    cordon_misused = NULL;
-    cordon_released = block;
-    return cordon_raise(fault, block != NULL);
-}
-
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
                          bool write, enum blame blame) {
     bool far = blame == BLAME_FAR;
@@ -117,14 +111,14 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     if (kind == CORDON_FREED) fault.site = cordon_site_of_use(site, object->start);
-    if (kind == CORDON_FREED && site == releasing_site) {
-        if (cordon_raise_release(fault, object->start)) skipped_site = site;
-        return;
-    }
-    cordon_misused = object->start;
+    const bool is_held = object->state == BLOCK_HELD && contains(object, address, bytes);
+    const bool is_intact = is_held && (write || is_harmless_read(site, address, bytes));
+    cordon_released = kind == CORDON_FREED && site == releasing_site ? object->start : NULL;
+    /* The pass may have mistaken an unlock for a release. So one is skipped only if it could not run. */
+    const bool skips = cordon_released && !is_intact;
+    cordon_misused = skips ? NULL : object->start;
     cordon_emptied = site->flags & CORDON_SITE_EMPTIES ? address : NULL;
-    bool is_held = object->state == BLOCK_HELD && contains(object, address, bytes);
-    cordon_raise(fault, is_held && (write || is_harmless_read(site, address, bytes)));
+    if (cordon_raise(fault, is_intact || skips) && skips) skipped_site = site;
     cordon_misused = cordon_emptied = NULL;
     if (cordon_harness && !write) cordon_guess_bytes(address, bytes);
 }
@@ -305,8 +299,8 @@ COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *
     __attribute__((musttail)) return look_if_marked(site, address, base, bytes);
 }
 
-/* The same for an early access of a function that only releases its object. If that has been freed already, and the fault is
- * stopped, this returns true, and the function returns at once. So a second release needs none of the block's bytes. */
+/* The same for an early access of a function that only releases its object. If that has been freed already, its bytes are
+ * gone and the fault is stopped, this returns true, and the function returns at once. */
 COLD_ENTRY bool cordon_check_releasing(const struct cordon_site *site, const char *address, const char *base, unsigned bytes) {
     const struct cordon_site *own = releasing_site = named_site(site);
     cordon_check_access(site, address, base, bytes);

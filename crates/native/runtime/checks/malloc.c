@@ -48,7 +48,9 @@ static __attribute__((noinline, cold)) bool judge_release(const char *block) {
                                  .object = object.key,
                                  .write = true};
     const bool is_skipped = again && !(site->flags & CORDON_SITE_MOVES);
-    cordon_raise_release(fault, is_skipped ? object.start : NULL);
+    cordon_misused = NULL;
+    cordon_released = is_skipped ? object.start : NULL;
+    cordon_raise(fault, is_skipped);
     return is_skipped;
 }
 

@@ -77,7 +77,7 @@ static void drop_owner(void) {
 
 /* With no client to go by, all the uses of one freed block are one attack. */
 static __thread const char *passed_block;
-/* So is its release after a stop, as when the attacker's connection is cleared up. That is skipped, so nothing runs on. */
+/* So is its release after a stop, as when the attacker's connection is cleared up. No request runs on then. */
 static __thread const char *stopped_block, *released_block;
 
 static const char *unowned_freed_block(const struct cordon_fault *fault) {

@@ -22,32 +22,32 @@ void cordon_unit_ends_workers_now(void) { ending = AT_ONCE; }
 
 static void start_child(void) {
     first_own_connection = cordon_new_connection_number();
-    handles_termination = cordon_is_termination_due = false;
-    cordon_serving.is_inherited = true;
+    handles_termination = cordon_is_termination_due = cordon_serving.has_read_client = false;
 }
 
 __attribute__((constructor(101))) static void start_dedicated(void) { pthread_atfork(NULL, NULL, start_child); }
 
 void cordon_note_termination_handler(bool is_function) { handles_termination = is_function; }
 
-/* Returns null unless the process has one client, and has read from it. A helper that never did may share it with its parent. */
-static const struct descriptor *only_client(void) {
-    const struct descriptor *client = cordon_descriptor(cordon_serving.descriptor);
-    if (!client || client->role != ROLE_CLIENT || client->connection != cordon_serving.connection || cordon_serving.is_inherited) return NULL;
-    return __libc_single_threaded && owner()->verdict != CLEARED && cordon_company_of(client) != OTHER_CLIENTS ? client : NULL;
+/* Returns -1 unless the process has one client. A helper that has read from none may share it with its parent. */
+static int only_client(bool *has_listener) {
+    const bool may_have_one = __libc_single_threaded && cordon_serving.has_read_client && owner()->verdict != CLEARED;
+    return may_have_one ? cordon_only_client(has_listener) : -1;
 }
 
 void cordon_try_ending_worker(const struct cordon_fault *fault) {
-    if (ending != AT_ONCE || !only_client()) return;
-    cordon_drop(cordon_serving.descriptor, cordon_serving.recorded_ns);
+    const int client = ending == AT_ONCE ? only_client(&(bool){false}) : -1;
+    if (client < 0) return;
+    cordon_drop(client, cordon_serving.recorded_ns);
     cordon_end_worker(fault);
 }
 
 void cordon_stop_dedicated_worker(void) {
-    const struct descriptor *client = first_own_connection ? only_client() : NULL;
-    if (!client || client->connection >= first_own_connection) return;
-    if (!client->dropped) cordon_drop(cordon_serving.descriptor, cordon_serving.recorded_ns);
-    cordon_is_termination_due = ending == BY_SIGNAL && cordon_company_of(client) == ALONE;
+    bool has_listener;
+    const int client = first_own_connection ? only_client(&has_listener) : -1;
+    if (client < 0 || cordon_descriptor(client)->connection >= first_own_connection) return;
+    if (!cordon_descriptor(client)->dropped) cordon_drop(client, cordon_serving.recorded_ns);
+    cordon_is_termination_due = ending == BY_SIGNAL && !has_listener;
 }
 
 /* A signal gives up the checkpoint, which an enlarged block may need again. So it waits for the next commit. */

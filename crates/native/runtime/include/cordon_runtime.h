@@ -49,7 +49,7 @@ void cordon_stack_forget(void);
 extern __thread const char *cordon_misused;
 /* The field of that object which is being read, if its site has CORDON_SITE_EMPTIES. */
 extern __thread const char *cordon_emptied;
-/* The freed block whose release is being raised, and will be skipped. contain/ clears it. */
+/* The freed block whose second release is being raised. contain/ clears it. */
 extern __thread const char *cordon_released;
 /* Whether the fault that is being raised is an access through a null pointer that the processor has yet to meet.
  * contain/ clears it. */

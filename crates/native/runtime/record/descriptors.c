@@ -96,16 +96,19 @@ bool cordon_has_other_copy(const struct descriptor *entry) {
     return false;
 }
 
-enum company cordon_company_of(const struct descriptor *client) {
-    enum company company = ALONE;
-    for (size_t page = 0; page < PAGES; page++) {
-        for (const struct descriptor *other = pages[page]; other && other < pages[page] + PAGE_ENTRIES; other++) {
-            const bool serves = other->role == ROLE_CLIENT || (other->role == ROLE_DATAGRAM && other->listener != CORDON_UNBOUND);
-            if (serves && other->connection != client->connection) return OTHER_CLIENTS;
-            if (other->role == ROLE_LISTENER || other->has_position) company = LISTENERS;
+int cordon_only_client(bool *has_listener) {
+    int client = -1;
+    *has_listener = false;
+    for (int page = 0; page < PAGES; page++) {
+        for (const struct descriptor *it = pages[page]; it && it < pages[page] + PAGE_ENTRIES; it++) {
+            *has_listener |= it->role == ROLE_LISTENER || it->has_position;
+            if (it->role == ROLE_DATAGRAM && it->listener != CORDON_UNBOUND) return -1;
+            if (it->role != ROLE_CLIENT) continue;
+            if (client >= 0 && cordon_descriptor(client)->connection != it->connection) return -1;
+            client = page * PAGE_ENTRIES + (int)(it - pages[page]);
         }
     }
-    return company;
+    return client;
 }
 
 /* A network socket that the process did not make was inherited, or handed over by another process. */

@@ -93,7 +93,7 @@ struct serving {
     int descriptor;
     uint32_t connection; /* Zero if the thread has read nothing. */
     uint64_t recorded_ns;
-    bool is_inherited; /* It was read before the fork that made this process. */
+    bool has_read_client; /* Any client, since the fork that made this process. */
     bool has_peeked; /* That input is still queued. */
     bool is_dropped; /* It has tripped a fault, but its handler runs on. */
     bool is_redone;  /* It has tripped a fault, and has been run again. */
@@ -133,8 +133,8 @@ void cordon_note_copy(int number);
 struct changer *cordon_changer_in(struct descriptor *entry, int watcher);
 /* Whether the process has this connection under another number too. */
 bool cordon_has_other_copy(const struct descriptor *entry);
-/* What else the process has that serves clients, or can bring them. */
-enum company { ALONE, LISTENERS, OTHER_CLIENTS } cordon_company_of(const struct descriptor *client);
+/* Returns the descriptor of the process's one client, or -1 if it has none or may have more. */
+int cordon_only_client(bool *has_listener);
 /* Zero unless it is a socket. */
 int cordon_socket_option(int number, int option);
 /* Whether a read from this connection may return any part of what was sent. */

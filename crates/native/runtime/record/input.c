@@ -24,7 +24,8 @@ static ssize_t refuse(int descriptor) {
 void cordon_serve(int descriptor, const struct descriptor *entry) {
     cordon_serving.descriptor = descriptor;
     cordon_serving.connection = entry->connection;
-    cordon_serving.has_peeked = cordon_serving.is_inherited = false;
+    cordon_serving.has_read_client |= entry->role == ROLE_CLIENT;
+    cordon_serving.has_peeked = false;
     cordon_serving.is_dropped = cordon_serving.is_redone = cordon_serving.runs_on = false;
 }
 
@@ -61,7 +62,7 @@ static void note_stream(int descriptor, struct descriptor *entry, const struct i
 /* Notes the result of a read into the buffers of `message`, whose name is the sender's, if it has one. */
 static ssize_t note_result(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
     /* The request may yet load a library that has a signature. */
-    if (!cordon_contain_enabled && result > 0 && has_role(descriptor, ROLE_CLIENT)) cordon_serve(descriptor, cordon_descriptor(descriptor));
+    if (!cordon_contain_enabled && result > 0 && has_role(descriptor, ROLE_CLIENT)) cordon_serving.has_read_client = true;
     if (!cordon_contain_enabled || flags & (MSG_OOB | MSG_ERRQUEUE)) return result;
     if (result < 0 && errno != ECONNRESET) return result;
     struct descriptor *entry = cordon_descriptor_classified(descriptor);

@@ -46,6 +46,15 @@ SCENE(a_worker_with_one_client_ends_before_it_saves) {
     EXPECT(outcome(overrun_block, bound(AF_INET, SOCK_STREAM, &address, &bytes), false) == ENDED);
 }
 
+static int back_end;
+static void ask_and_overrun(void) { read(back_end, input, sizeof input), commit(), overrun(); }
+
+SCENE(a_worker_ends_though_it_last_read_from_a_back_end) {
+    const int far_end = client("");
+    say(back_end = peers[far_end], "answer");
+    EXPECT(outcome(ask_and_overrun, back_end, false) == ENDED);
+}
+
 SCENE(a_worker_with_another_client_goes_on) {
     struct sockaddr_storage address;
     socklen_t bytes;

@@ -77,8 +77,13 @@ fn a_second_release_is_skipped_even_if_the_blocks_bytes_are_gone() {
 }
 
 #[test]
+fn a_second_release_runs_if_the_block_still_has_its_bytes() {
+    assert_eq!(Server::start(&NOTES, &[]).attack("r2 soon"), ("2\n".into(), How::RanOn));
+}
+
+#[test]
 fn a_function_that_does_more_than_release_its_block_is_not_skipped() {
-    for way in ["r3", "r4", "r5", "r6"] {
+    for way in ["r3", "r4", "r5", "r6", "r7"] {
         assert_eq!(Server::start(&NOTES, &[]).attack(way), ENDED, "{way}");
     }
 }

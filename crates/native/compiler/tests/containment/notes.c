@@ -103,15 +103,23 @@ __attribute__((noinline)) void destroy_in_turn(struct account *held, long *resul
     free(held), sem_post(&turns);
 }
 
-/* The block has left every quarantine by its second release. The reply says how many took effect. */
-__attribute__((noinline)) static int release_twice(char way, char *reply) {
-    void (*const ways[])(struct account *, long *) = {drop, let_go, destroy_account, run_job, freeze, release_into, destroy_in_turn};
-    account = malloc(sizeof *account);
-    *account = (struct account){.references = 1, .pin = 1, .note = strdup("note"), .greet = greet};
+__attribute__((noinline)) void lock_release(char *lock) { releases += lock != NULL; }
+__attribute__((noinline)) void destroy_locked(struct account *held, long *result) { lock_release(held->note), free(held); }
+
+__attribute__((noinline)) static struct account *new_account(void) { return account = malloc(sizeof *account); }
+
+/* Unless the request says "soon", the block has left every quarantine by its second release. The reply says how many took effect. */
+__attribute__((noinline)) static int release_twice(const char *way, char *reply) {
+    void (*const ways[])(struct account *, long *) = {drop, let_go, destroy_account, run_job, freeze, release_into, destroy_in_turn, destroy_locked};
+    static struct account *others[70000];
+    struct account *volatile held = new_account();
+    size_t count = 0;
+    while (!strstr(way, "soon") && count < sizeof others / sizeof *others) others[count++] = new_account();
+    *held = (struct account){.references = 1, .pin = 1, .note = strdup("note"), .greet = greet};
     releases = sem_init(&turns, 0, 0);
     for (long turn = 0, result; turn < 2; turn++) {
-        ways[way - '0'](account, &result);
-        if (!turn) free_others(12000000);
+        ways[*way - '0'](held, &result);
+        for (size_t at = 0; !turn && at < count; at++) free(others[at]);
         save();
     }
     return sprintf(reply, "%d\n", releases);
@@ -175,7 +183,7 @@ __attribute__((noinline)) static int empty_twice(char *reply) {
 static size_t answer(const char *request, char *reply) {
     if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
     if (*request == 'o') cordon_arm(&(struct cordon_fault){.kind = CORDON_FREED, .site = rig_first_fault.site}, 1, false);
-    if (*request == 'r') return (size_t)release_twice(request[1], reply);
+    if (*request == 'r') return (size_t)release_twice(request + 1, reply);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
     if (*request == 'e') return (size_t)empty_twice(reply);
     if (*request == 'f') return (size_t)free_twice(reply);
