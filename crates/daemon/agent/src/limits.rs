@@ -447,6 +447,8 @@ pub const MEMBER_WARM_THREADS: u64 = 2048;
 pub const DESCRIPTORS_PER_BUILD: u64 = 3;
 pub const DESCRIPTORS_PER_NAMESPACES: u64 = 5;
 pub const DESCRIPTORS_PER_PROGRAM: u64 = 4;
+/// The rewinders that a detector keeps ready take up to this many more.
+pub const DESCRIPTORS_PER_SEARCH: u64 = 16;
 
 /// What a sandbox's namespaces are taken to cost in the kernel's memory.
 pub const NAMESPACES_BYTES: u64 = 512 << 10;

@@ -30,7 +30,7 @@ fn processor_ms() -> Result<u64, Box<dyn Error>> {
 
 fn started(bundle: &Arc<Bundle>, cache: &Path) -> Result<Sandbox, Box<dyn Error>> {
     let sandbox = Sandbox::new(bundle.clone(), cache);
-    sandbox.keep(Keep::Fork)?;
+    sandbox.keep(Keep::Search)?;
     sandbox.stand_by();
     std::thread::sleep(IDLE);
     Ok(sandbox)

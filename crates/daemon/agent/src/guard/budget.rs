@@ -11,8 +11,9 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::files::config::Config;
 use crate::limits::{
-    DESCRIPTORS_PER_BUILD, DESCRIPTORS_PER_NAMESPACES, DESCRIPTORS_PER_PROGRAM, MEMBER_WARM_BYTES,
-    MEMBER_WARM_THREADS, NAMESPACES_BYTES, SLOW_START_UP, WARM_BYTES, WARM_THREADS,
+    DESCRIPTORS_PER_BUILD, DESCRIPTORS_PER_NAMESPACES, DESCRIPTORS_PER_PROGRAM,
+    DESCRIPTORS_PER_SEARCH, MEMBER_WARM_BYTES, MEMBER_WARM_THREADS, NAMESPACES_BYTES,
+    SLOW_START_UP, WARM_BYTES, WARM_THREADS,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,11 +80,13 @@ pub(crate) fn share(budget: Budget, is_member: bool, claims: &[Claim]) -> Vec<(u
         let has_room = left.bytes > 0 && left.threads > 0;
         let running = DESCRIPTORS_PER_NAMESPACES + DESCRIPTORS_PER_PROGRAM;
         let cost = claim.kept.cost.unwrap_or_default();
+        let forked = Cost { threads: cost.threads + 1, ..cost };
         let (level, cost, descriptors) = match has_room && left.descriptors >= running {
             _ if !claim.may_run(is_member) => (Keep::Nothing, Cost::default(), 0),
-            fits if claim.is_detected || (fits && is_member) => {
-                (Keep::Fork, Cost { threads: cost.threads + 1, ..cost }, running)
+            true if claim.is_detected && left.descriptors >= running + DESCRIPTORS_PER_SEARCH => {
+                (Keep::Search, forked.with_rewinders(), running + DESCRIPTORS_PER_SEARCH)
             }
+            fits if claim.is_detected || (fits && is_member) => (Keep::Fork, forked, running),
             true => (Keep::Program, cost, running),
             false if left.bytes > 0 && left.descriptors >= DESCRIPTORS_PER_NAMESPACES => {
                 let cost = Cost { bytes: NAMESPACES_BYTES, ..Cost::default() };
@@ -137,6 +140,7 @@ mod tests {
         let descriptors = shares.iter().map(|it| match it.1 {
             Keep::Nothing => 0,
             Keep::Namespaces => DESCRIPTORS_PER_NAMESPACES,
+            Keep::Search => unreachable!("none has a detector"),
             Keep::Program | Keep::Fork => DESCRIPTORS_PER_NAMESPACES + DESCRIPTORS_PER_PROGRAM,
         });
         let left = 2048 - descriptors.sum::<u64>() - 200 * DESCRIPTORS_PER_BUILD;
@@ -156,7 +160,8 @@ mod tests {
         claims[3].is_detected = true;
         claims[1].kept.cost.as_mut().unwrap().start_up = Duration::from_secs(2);
         claims[2].kept.last_used = Some(Instant::now());
-        assert_eq!(running(Budget { threads: 9, ..AMPLE }, false, &claims), [3, 1, 2, 8]);
+        let threads = 9 + Cost::default().with_rewinders().threads;
+        assert_eq!(running(Budget { threads, ..AMPLE }, false, &claims), [3, 1, 2, 8]);
         assert_eq!(running(Budget::default(), false, &claims), [3]);
     }
 }

@@ -136,7 +136,7 @@ impl Warming {
             let (module, claim) = (loaded[at].0.0, &claims[at]);
             // A detector's start must not wait for a slow chore of less importance, or for its rest.
             let warmers = warmers(self.cores) + usize::from(claim.is_detected);
-            (duties.has_been_ready || level == Keep::Fork)
+            (duties.has_been_ready || level >= Keep::Fork)
                 && state.busy.len() < warmers
                 && !(state.busy.contains(&module) || state.failed.contains_key(&module))
         });
@@ -207,7 +207,7 @@ impl Work {
             Urgency::Background.run(|| sandbox.keep(level))
         };
         match self {
-            Self::Keep(level @ (Keep::Program | Keep::Fork)) => {
+            Self::Keep(level @ (Keep::Program | Keep::Fork | Keep::Search)) => {
                 // A snapshot's priority only ever rises, and the forks for plain checks must not outrank the engine.
                 start(level).map(|()| Urgency::Check.run(|| sandbox.stand_by()))
             }

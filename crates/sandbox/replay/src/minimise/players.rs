@@ -1,21 +1,20 @@
 //! The threads that play one search's trials. Each has a rewinder, and gets its next trial ready while the search thinks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::sync::{Arc, LazyLock};
-use std::thread::{Builder, Scope, available_parallelism};
+use std::thread::{Builder, Scope};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, Event, Transcript, Verdict};
 
 use crate::Sandbox;
-use crate::sandbox::{Ending, Played, Rewinder, Rewinders, Shortcut, TrialKey, shortages};
+use crate::sandbox::{
+    Ending, Played, Rewinder, Rewinders, SEARCH_CORES, Shortcut, TrialKey, shortages,
+};
 
-/// The most cores that all searches use together. Few rounds could keep more busy.
-static CORES: LazyLock<usize> =
-    LazyLock::new(|| available_parallelism().map_or(1, usize::from).min(8));
-/// How many searches share those. Each may use at least one.
+/// How many searches share the cores. Each may use at least one.
 static SEARCHES: AtomicUsize = AtomicUsize::new(0);
 /// The most connections of all the trials that are played at once. Each takes descriptors, which the agent must not lack.
 const CONNECTIONS_MAX: usize = 256;
@@ -140,7 +139,7 @@ impl Players {
             };
             Builder::new().name("replay".into()).spawn_scoped(scope, work).ok().map(|_| sender)
         };
-        let jobs = Vec::from_iter((0..*CORES).map_while(start));
+        let jobs = Vec::from_iter((0..*SEARCH_CORES).map_while(start));
         SEARCHES.fetch_add(1, Relaxed);
         let players = Self { jobs, reports, free: VecDeque::new(), playing: BTreeMap::new() };
         Some(players).filter(|it| !it.jobs.is_empty())
@@ -148,7 +147,7 @@ impl Players {
 
     /// How many trials may be played at once.
     pub fn width(&self) -> usize {
-        (*CORES / SEARCHES.load(Relaxed)).clamp(1, self.jobs.len())
+        (*SEARCH_CORES / SEARCHES.load(Relaxed)).clamp(1, self.jobs.len())
     }
 
     pub fn playing(&self) -> usize {

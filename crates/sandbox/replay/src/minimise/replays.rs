@@ -131,7 +131,8 @@ impl<'a> Replays<'a> {
         'a: 'scope,
     {
         let may_rewind = self.trusts_rewinding() && (!first.has_forked || first.opening.is_some());
-        let rewinders = self.sandbox.rewinders(first.opening).filter(|_| may_rewind).map(Arc::new);
+        let rewinders =
+            may_rewind.then(|| self.sandbox.rewinders(first.opening)).flatten().map(Arc::new);
         self.players.replace(Players::start(scope, self.sandbox, rewinders.as_ref()));
         self.rewinders.replace(rewinders);
     }
@@ -142,14 +143,26 @@ impl<'a> Replays<'a> {
         bundle.is_worker() || !bundle.manifest.additions.customer_files.is_empty()
     }
 
-    /// Plays a trial that no later one repeats, in no rewinder, and cuts it short at the deadline.
+    /// Plays a trial in no rewinder, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);
+        // A patient search begins with the trials of the hasty one.
+        let earlier = self.sandbox.trials().get(trial.key()).filter(|it| self.holds(it));
+        if let Some(played) =
+            earlier.filter(|it| !it.may_be_rewound && it.verdict == Verdict::Clean)
+        {
+            return self.judge(played, trial);
+        }
         self.count_round();
         let purpose = if self.trusts_rewinding() { Purpose::First } else { Purpose::Wanted };
         let done = Job { cpu, ..self.job(trial, purpose) }.play(self.sandbox, None);
-        self.note_time(&done);
-        match self.judge(done.played, trial)? {
+        let played = done.played.clone();
+        if played.verdict == Verdict::Clean {
+            self.keep(done)
+        } else {
+            self.note_time(&done)
+        }
+        match self.judge(played, trial)? {
             Outcome::ExhaustedAt(_) if cpu < REPLAY_PROCESSOR_MAX => Err(GaveUp),
             outcome => Ok(outcome),
         }

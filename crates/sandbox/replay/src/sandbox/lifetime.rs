@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::{self, Check};
 use super::tasks::{Tasks, set_group_niceness};
-use super::{Sandbox, Shared, Snapshot, State, set_real_time};
+use super::{SEARCH_CORES, Sandbox, Shared, Snapshot, State, set_real_time};
 use crate::Error;
 
 /// A program that is not kept running stops after this long without a replay.
@@ -30,6 +30,8 @@ pub enum Keep {
     Program,
     /// The next replay's process too. That has descriptors in flight, of which a user may have only so many.
     Fork,
+    /// The processes in which the next search will play its trials too.
+    Search,
 }
 
 /// What it takes to keep a program running, and to start it again.
@@ -43,6 +45,11 @@ pub struct Cost {
 }
 
 impl Cost {
+    /// The cost at [`Keep::Search`]. The rewinders share one copy of the program's memory, and are one thread each.
+    pub fn with_rewinders(self) -> Self {
+        Self { bytes: 2 * self.bytes, threads: self.threads + *SEARCH_CORES as u64, ..self }
+    }
+
     pub(super) fn of(tasks: &mut Tasks) -> Self {
         let (usage, threads) = (tasks.usage(0), tasks.thread_count() as u64);
         Self { bytes: usage.resident_bytes, threads, start_up: usage.processor }
@@ -68,8 +75,12 @@ impl Sandbox {
         shared.state().keep = Some(level);
         if level >= Keep::Program {
             let snapshot = shared.running_snapshot()?;
-            if level == Keep::Fork {
+            if level >= Keep::Fork {
                 snapshot.prepare_sessions();
+            }
+            match (level, snapshot.for_search()) {
+                (Keep::Search, it) => it.stock_rewinders(),
+                (_, it) => it.stock.clear().for_each(|id| _ = it.end(id)),
             }
             return Ok(());
         }
@@ -117,8 +128,10 @@ impl Sandbox {
     pub fn kept(&self) -> Kept {
         let state = self.0.state();
         let level = state.keep.filter(|&it| it < Keep::Program || state.snapshot.is_some());
+        let lacks_stock =
+            state.snapshot.as_ref().is_some_and(|it| !it.for_search().stock.is_filled());
         Kept {
-            level,
+            level: if lacks_stock { level.min(Some(Keep::Fork)) } else { level },
             is_running: state.snapshot.is_some() || state.starter.is_some(),
             cost: state.cost,
             last_used: state.last_used,
@@ -158,7 +171,7 @@ impl State {
 
 impl Shared {
     pub(super) fn fork_ahead(&self, state: &State) {
-        if state.keep.is_none_or(|it| it == Keep::Fork) {
+        if state.keep.is_none_or(|it| it >= Keep::Fork) {
             // If this fails, so will the next replay, which then starts the server again.
             _ = state.snapshot.as_ref().map(|it| it.prepare());
         }

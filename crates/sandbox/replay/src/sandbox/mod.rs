@@ -59,7 +59,7 @@ use lifts::{Lifts, play_past};
 pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
-pub(crate) use rewinding::{Rewinder, Rewinders};
+pub(crate) use rewinding::{Rewinder, Rewinders, SEARCH_CORES};
 pub(crate) use sessions::{Opening, Shortcut};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
 pub(crate) use start_up::with_output;

@@ -7,17 +7,21 @@
 use std::cell::RefCell;
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use super::consent::Consent;
 use super::sessions::Opening;
 use super::snapshot::{Fork, Outcome, Snapshot, budget};
-use super::tasks::{Tasks, children_of, processor_time_of, signal};
+use super::tasks::{Tasks, children_of, processor_time_of, set_group_niceness, signal};
 use super::watch::{Budget, Stop, Watch};
 use super::wire::{Channel, Kind, World};
 
+/// The most cores that all searches use together. Few rounds could keep more busy.
+pub static SEARCH_CORES: LazyLock<usize> =
+    LazyLock::new(|| available_parallelism().map_or(1, usize::from).min(8));
 /// The processor time in which a rewinder must put its memory back, and in which a trial must then get ready.
 const SET_UP_PROCESSOR: Duration = Duration::from_secs(1);
 /// A search stops rewinding once so many trials have needed an ordinary fork after all, and one in eight have.
@@ -26,6 +30,7 @@ const DECLINED_MAX: usize = 2;
 /// What the rewinders of one search have in common.
 pub struct Rewinders {
     snapshot: Arc<Snapshot>,
+    unused: Mutex<Vec<Process>>,
     played: AtomicUsize,
     declined: AtomicUsize,
 }
@@ -36,9 +41,14 @@ pub struct Rewinder {
     process: RefCell<Option<Process>>,
 }
 
+/// A snapshot's rewinders that have seen no input, unless a search has taken them or they have yet to be made.
+#[derive(Default)]
+pub(super) struct Stock(Mutex<Option<Vec<(u64, Stage)>>>);
+
 struct Process {
     snapshot: Arc<Snapshot>,
-    id: u64,
+    /// It has none once it is in the stock.
+    id: Option<u64>,
     stage: Option<Stage>,
     has_played: bool,
 }
@@ -59,14 +69,60 @@ struct Confined {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        _ = self.snapshot.end(self.id);
+        _ = self.id.map(|id| self.snapshot.end(id));
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Stock {
+    pub fn is_filled(&self) -> bool {
+        lock(&self.0).is_some()
+    }
+
+    /// Returns the numbers of those that the snapshot must now end.
+    pub fn clear(&self) -> impl Iterator<Item = u64> + use<> {
+        lock(&self.0).take().into_iter().flatten().map(|it| it.0)
+    }
+}
+
+impl Snapshot {
+    /// Makes the next search's rewinders, one at a time. It stops at the first that fails, as for a server's size.
+    pub(super) fn stock_rewinders(self: &Arc<Self>) {
+        if self.stock.is_filled() {
+            return;
+        }
+        *lock(&self.stock.0) = Some(Vec::new());
+        for _ in (0..*SEARCH_CORES).filter(|_| self.can_rewind) {
+            let Ok(mut process) = Process::fork(self) else { return };
+            let Ok((confined, watch)) = process.ready() else { return };
+            process.end_trial(confined, watch);
+            let Some(stock) = &mut *lock(&self.stock.0) else { return };
+            stock.extend(process.stage.take().and_then(|it| Some((process.id.take()?, it))));
+        }
     }
 }
 
 impl Rewinders {
     pub(super) fn new(snapshot: Arc<Snapshot>) -> Self {
+        let niceness = snapshot.keep_up_with_caller();
+        let stock = lock(&snapshot.stock.0).take().unwrap_or_default();
+        let take = |(id, stage)| {
+            if let (Stage::Confined(it, _), Ok(niceness)) = (&stage, &niceness) {
+                set_group_niceness(it.process, *niceness);
+            }
+            Process {
+                snapshot: snapshot.clone(),
+                id: Some(id),
+                stage: Some(stage),
+                has_played: false,
+            }
+        };
+        let unused = Mutex::new(stock.into_iter().map(take).collect());
         let (played, declined) = Default::default();
-        Self { snapshot, played, declined }
+        Self { snapshot, unused, played, declined }
     }
 
     pub fn have_played(&self) -> bool {
@@ -80,7 +136,8 @@ impl Rewinders {
 
 impl Rewinder {
     pub fn new(all: Arc<Rewinders>) -> Self {
-        Self { all, process: RefCell::default() }
+        let process = RefCell::new(lock(&all.unused).pop());
+        Self { all, process }
     }
 
     pub(super) fn opening(&self) -> Option<Opening> {
@@ -130,7 +187,7 @@ impl Process {
     fn fork(snapshot: &Arc<Snapshot>) -> Result<Self, Stop> {
         let Fork { id, channel, world } = snapshot.fork(Kind::ForkRewinder)?;
         let stage = Some(Stage::Forked(channel, world));
-        Ok(Self { snapshot: snapshot.clone(), id, stage, has_played: false })
+        Ok(Self { snapshot: snapshot.clone(), id: Some(id), stage, has_played: false })
     }
 
     fn prepare(&mut self) -> Result<(), Stop> {
@@ -147,14 +204,18 @@ impl Process {
         let (confined, mut watch) = self.ready()?;
         self.snapshot.rewound.fetch_add(1, Relaxed);
         let outcome = supervise(&mut watch);
-        // Its parent is stopped, so the number is still its own.
-        signal(watch.tasks.root(), libc::SIGKILL);
-        self.stage = watch.consent.take().map(|consent| Stage::Confined(confined, consent));
+        self.end_trial(confined, watch);
         self.has_played = true;
         match outcome? {
             Outcome { stop: Some(failed @ Stop::Failed(_)), .. } => Err(failed),
             outcome => Ok(outcome),
         }
+    }
+
+    fn end_trial(&mut self, confined: Confined, mut watch: Box<Watch>) {
+        // Its parent is stopped, so the number is still its own.
+        signal(watch.tasks.root(), libc::SIGKILL);
+        self.stage = watch.consent.take().map(|consent| Stage::Confined(confined, consent));
     }
 
     fn ready(&mut self) -> Result<(Confined, Box<Watch>), Stop> {

@@ -152,6 +152,11 @@ impl Snapshot {
         logins.chain([None]).for_each(|login| _ = self.session(Opening { listener: 0, login }));
     }
 
+    /// The snapshot in which a search is likeliest to play its trials.
+    pub(super) fn for_search(self: &Arc<Self>) -> Arc<Self> {
+        self.sessions.made().pop().unwrap_or_else(|| self.clone())
+    }
+
     pub(super) fn session(&self, opening: Opening) -> Option<Arc<Self>> {
         let is_known = opening.login.is_none_or(|it| usize::from(it) < self.supplies.login_count());
         let mut all = self.sessions.all();

@@ -18,7 +18,7 @@ use super::jail::{Jail, Namespaces};
 use super::lacks::{KnownFolders, Lacks, MEMORY};
 use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
-use super::rewinding::Rewinder;
+use super::rewinding::{Rewinder, Stock};
 use super::sessions::{Opening, Sessions};
 use super::start_up::{self, LeftOut};
 use super::supplies::Supplies;
@@ -99,6 +99,7 @@ pub struct Snapshot {
     channel: Channel,
     /// The next replays may be forked in advance, so that their callers need not wait for that.
     spares: Mutex<VecDeque<Fork>>,
+    pub(super) stock: Stock,
     pub(super) forks: AtomicU64,
     pub(super) rewound: AtomicU64,
     /// The lowest niceness that any caller has had.
@@ -247,6 +248,7 @@ impl Snapshot {
             }),
             channel: watch.channel,
             spares: Mutex::default(),
+            stock: Stock::default(),
             reuse: Mutex::default(),
             niceness: AtomicI32::new(i32::MAX),
             forks: AtomicU64::new(0),
@@ -326,7 +328,7 @@ impl Snapshot {
         self.channel.send(Kind::Arm, 0, &[World::with_names(names)?.0.as_fd()])?;
         self.sessions.arm(names);
         self.retire_reusable(self.forks.load(Ordering::Relaxed))?;
-        spares.drain(..).try_for_each(|stale| self.end(stale.id))
+        spares.drain(..).map(|it| it.id).chain(self.stock.clear()).try_for_each(|it| self.end(it))
     }
 
     fn take_fork(&self) -> io::Result<Fork> {
