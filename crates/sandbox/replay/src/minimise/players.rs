@@ -11,7 +11,7 @@ use cordon_native::{Abstention, Event, Transcript, Verdict};
 
 use crate::Sandbox;
 use crate::sandbox::{
-    Ending, Played, Rewinder, Rewinders, SEARCH_CORES, Shortcut, TrialKey, shortages,
+    Ending, Played, Rewinder, Rewinders, SEARCH_CORES, Seats, Shortcut, TrialKey, shortages,
 };
 
 /// How many searches share the cores. Each may use at least one.
@@ -130,11 +130,14 @@ impl Players {
         rewinders: Option<&Arc<Rewinders>>,
     ) -> Option<Self> {
         let (reporter, reports) = channel();
+        let seats = Arc::new(Seats::default());
         let start = |nth: usize| {
+            let seats = seats.clone();
             let ((sender, jobs), reporter, rewinders) =
                 (channel(), reporter.clone(), rewinders.cloned());
             let work = move || {
                 let reporter = Reporter(nth, reporter);
+                seats.take();
                 serve(sandbox, rewinders.map(Rewinder::new).as_ref(), &jobs, &reporter);
             };
             Builder::new().name("replay".into()).spawn_scoped(scope, work).ok().map(|_| sender)

@@ -9,6 +9,7 @@ mod calls;
 mod child;
 mod confine;
 mod consent;
+mod cores;
 mod crashes;
 mod filters;
 mod imagining;
@@ -47,6 +48,7 @@ use cordon_native::{Abstention, BugName, Fault, Tolerated, Transcript, Verdict};
 use crate::{Bundle, Error};
 pub use calls::Called;
 pub use confine::{check_machine, reserve_descriptors, set_real_time};
+pub(crate) use cores::{SEARCH_CORES, Seats};
 use imagining::Inquiry;
 pub(crate) use jail::Jail;
 pub(crate) use judge::is_known;
@@ -59,7 +61,7 @@ use lifts::{Lifts, play_past};
 pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
-pub(crate) use rewinding::{Rewinder, Rewinders, SEARCH_CORES};
+pub(crate) use rewinding::{Rewinder, Rewinders};
 pub(crate) use sessions::{Opening, Shortcut};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot, shortages};
 pub(crate) use start_up::with_output;
@@ -356,6 +358,7 @@ impl Shared {
         learning: bool,
         like: Option<Conditions>,
     ) -> Result<Snapshot, Error> {
+        cores::leave();
         Snapshot::start(&self.bundle, &self.cache, &self.jail, names, learning, like)
     }
 

@@ -8,20 +8,17 @@ use std::cell::RefCell;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
-use std::thread::available_parallelism;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use super::consent::Consent;
+use super::cores::{self, SEARCH_CORES};
 use super::sessions::Opening;
 use super::snapshot::{Fork, Outcome, Snapshot, budget};
 use super::tasks::{Tasks, children_of, processor_time_of, set_group_niceness, signal};
 use super::watch::{Budget, Stop, Watch};
 use super::wire::{Channel, Kind, World};
 
-/// The most cores that all searches use together. Few rounds could keep more busy.
-pub static SEARCH_CORES: LazyLock<usize> =
-    LazyLock::new(|| available_parallelism().map_or(1, usize::from).min(8));
 /// The processor time in which a rewinder must put its memory back, and in which a trial must then get ready.
 const SET_UP_PROCESSOR: Duration = Duration::from_secs(1);
 /// A search stops rewinding once so many trials have needed an ordinary fork after all, and one in eight have.
@@ -235,6 +232,9 @@ impl Process {
         };
         let mut watch = Box::new(Watch::new(own, world, Tasks::new(process, true), budget));
         watch.consent = Some(consent.for_one_trial());
+        if !self.has_played {
+            cores::bring(process);
+        }
         signal(process, libc::SIGCONT);
         let trial = watch.await_trial()?;
         signal(process, libc::SIGSTOP);

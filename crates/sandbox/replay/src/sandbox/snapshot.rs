@@ -26,7 +26,7 @@ use super::tasks::{Tasks, own_time, set_group_niceness, signal};
 use super::tls::Manner;
 use super::watch::{Budget, Heard, Passes, Stop, Watch};
 use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
-use super::{Cost, confine, filters, player};
+use super::{Cost, confine, cores, filters, player};
 use crate::{Bundle, Error, FIXED_DATE, Harness};
 
 const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
@@ -491,6 +491,7 @@ impl Snapshot {
         let niceness = self.keep_up_with_caller()?;
         watch.await_ready().map_err(unready)?;
         watch.tasks.set_niceness(niceness);
+        cores::bring(watch.tasks.root());
         self.finish_start_up(watch)
     }
 
