@@ -8,7 +8,7 @@ Ids: verdict-531, verdict-532. Fixed.
 
 **Cause.** Text was overwritten by words, and a word that stayed was tried again only without its first letter. A trial that outlasted its second counted as one that lacked the fault.
 
-**Fix.** Every fourth byte of a word that has stayed is tried by itself, and all its bytes once one of those is spare. Nothing is reported if three bytes or more stay on the word of trials that ran out of their budget.
+**Fix.** Every fourth byte of a word that has stayed is tried by itself, with a stand-in of its own kind, and all its bytes once one of those is spare. Our first probe was always `0`, and a tester showed that a value of only letters then stayed. Nothing is reported if three bytes or more stay on the word of trials that ran out of their budget.
 
 **Cost.** A needed word costs a trial for every four bytes. An attacker can keep its attack from being signed, with a needed word whose stand-ins each take over a second.
 

@@ -20,6 +20,7 @@ mod rounds;
 mod scout;
 mod secrets;
 mod silent;
+mod tagged;
 mod text;
 mod thin;
 

@@ -16,13 +16,12 @@ use super::draft::{Draft, Kept};
 use super::mask::SECRET_BYTES_MIN;
 use super::pieces::{Piece, Place};
 use super::rounds::{Group, Parts, Version, each_alone, even_groups, split};
+use super::tagged::{self, PROBE_EVERY_BYTES};
 use super::{GaveUp, Search};
 use crate::sandbox::Ending;
 
 /// The last step's rounds have this many trials, or so great a share of them.
 const RETRIES_AT_ONCE: usize = 8;
-/// No value of this length stays inside a word, unless the fault needs it.
-const PROBE_EVERY_BYTES: usize = 4;
 /// More probes than this are first tried in groups.
 const PROBES_DEFERRED_MAX: usize = 64;
 
@@ -107,8 +106,7 @@ impl Search<'_> {
         }
     }
 
-    /// A word that has had to stay may be a needed tag with a value before or behind it. So every few of its bytes are
-    /// tried, and all of them once one of those is `0`. Returns whether that changed anything.
+    /// Tries the insides of these words, and returns whether that changed anything.
     fn look_inside(
         &mut self,
         kept: &[usize],
@@ -118,17 +116,9 @@ impl Search<'_> {
         for (places, original) in words {
             let word =
                 self.draft.contents(places[0].0).slice(places[0].1..).slice(..original.len());
-            if self.stand_ins.contains(&word[..]) {
-                continue;
+            if !self.stand_ins.contains(&word[..]) {
+                patches.extend(tagged::patches(places, &word, original));
             }
-            let is_probe = |nth: &usize| (nth + 1).is_multiple_of(PROBE_EVERY_BYTES);
-            let has_zero = (0..word.len()).filter(is_probe).any(|nth| word[nth] == b'0');
-            let own =
-                (0..word.len()).filter(|nth| word[*nth] == original[*nth] && word[*nth] != b'0');
-            patches.extend(own.filter(|nth| has_zero || is_probe(nth)).map(|nth| Patch {
-                places: places.iter().map(|(at, offset)| (*at, offset + nth)).collect(),
-                bytes: vec![b'0'],
-            }));
         }
         let known = HashSet::<_>::from_iter(self.patches_that_failed());
         patches.retain(|it| !known.contains(it));

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_native::{Event, Transcript, Verdict};
-use cordon_replay::{Clients, minimise};
+use cordon_replay::{Clients, Keep, minimise};
 
 use crate::common::*;
 
@@ -71,6 +71,7 @@ fn a_value_goes_from_between_two_needed_tags() {
     let server = picky("tags");
     assert_eq!(evidence(&server, "PUT4711END"), b"PUT0000END");
     assert_eq!(evidence(&server, "PUT0x0x0x0xEND"), b"PUT00000000END");
+    assert_eq!(evidence(&picky("letters"), "PUTswordfish"), b"PUTaaaaaaaaa");
 }
 
 #[test]
@@ -186,6 +187,31 @@ fn a_rewound_trial_finds_no_trace_of_the_last() {
         });
         assert!(0 < rewound[0] && rewound[0] < rewound[1], "{shape} stopped rewinding");
     }
+}
+
+#[test]
+fn a_detector_has_its_rewinders_before_a_search_and_none_serves_a_second() {
+    let server = picky("memory");
+    let is_ready = || server.sandbox.kept().level == Some(Keep::Search);
+    let forks_of_search = |secret| {
+        let before = server.sandbox.forks_and_rewound()[0];
+        evidence(&server, options_among_secrets().replace("secret", secret));
+        server.sandbox.forks_and_rewound()[0] - before
+    };
+    server.sandbox.keep(Keep::Search).unwrap();
+    assert!(is_ready());
+    let first = forks_of_search("secret");
+    assert!(!is_ready() && forks_of_search("hidden") > first);
+
+    server.sandbox.keep(Keep::Search).unwrap();
+    assert!(is_ready());
+    let Verdict::Faulted(faults) =
+        server.sandbox.replay(&Transcript::of_connection(options_among_secrets().into()), CPU)
+    else {
+        panic!()
+    };
+    server.sandbox.arm(&[faults[0].name]);
+    assert!(!is_ready(), "they lack the new name");
 }
 
 #[test]

@@ -154,6 +154,7 @@ static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "login")) return logs_in(text) && strstr(text, "boom");
     if (!strcmp(shape, "tag")) return *text == 'P';
     if (!strcmp(shape, "tags")) return !strncmp(text, "PUT", 3) && strstr(text, "END");
+    if (!strcmp(shape, "letters")) return !strncmp(text, "PUT", 3) && strspn(text + 3, "abcdefghijklmnopqrstuvwxyz") == 9;
     if (!strcmp(shape, "silent")) return takes_both_halves((uint8_t *)text);
     if (!strcmp(shape, "slow")) return logs_in_slowly(text);
     if (!strcmp(shape, "token")) return text[0] == '\x81' && text[33] == '\x82';
