@@ -260,7 +260,7 @@ impl Snapshot {
             follows_unknowns: watch.heard.follows_unknowns,
             has_full_machine: watch.heard.has_full_machine,
             has_real_tls: watch.heard.has_real_tls,
-            can_rewind: watch.heard.can_rewind,
+            can_rewind: watch.heard.can_rewind && watch.harness.is_none(),
             unknown_paths: watch.heard.unknown_paths,
             known_folders: watch.known_folders,
             lacks: watch.heard.lacks,
