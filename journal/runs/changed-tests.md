@@ -1202,6 +1202,8 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | A machine that the run leaves out is no longer a fault, so its hosts count as late. The run also leaves out the last tenth of the machines if they are slow | Stricter. The run still exits with 2 |
 | A scenario begins once its hosts have started their sandboxes, unless it has `cold_start`, as `many-builds` does | Gentler for an outbreak in a scenario's first seconds, by design: such a one timed the start and not the outbreak |
+| On more than eight machines, eight hosts are probed every 20 ms, and one on each other machine once it enforces. At the deadline 64 are, and at least one on each machine | Each machine had rounded its share up. The probes that are gone were sent before the host enforced, and the deadline's second host among 60 machines. One machine is unchanged |
+| The polls of a host that is catching up slow down, to 250 ms | Its time is still the one that it reports. Its guard is tested up to 250 ms later |
 | `result.json` describes the last fifty late hosts of an outbreak, and counts the rest by machine | The checks are the same |
 
 ## Sessions' snapshots

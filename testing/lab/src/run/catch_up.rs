@@ -10,6 +10,8 @@ use super::reader::Depth;
 use crate::api::Status;
 use crate::history::{Cause, HostId, Micros, Record, Signature};
 
+const POLL_PAUSE_MAX: Duration = Duration::from_millis(250);
+
 /// The moment at which a fault ended, and what the lab then knew the fleet to enforce.
 #[derive(Clone)]
 pub struct Healing {
@@ -44,9 +46,10 @@ impl Machine {
     }
 
     /// Polls a host until it has caught up, and then tests its guard. `crowd` is the number of
-    /// hosts that came back together: the more there are, the less often each is polled.
+    /// hosts that came back together: the more there are, the less often each is polled. So is one that is slow,
+    /// since its time is the one that it reports, and polls would only make it slower.
     pub async fn await_catch_up(self: Arc<Self>, host: HostId, healing: Healing, crowd: usize) {
-        let pause = Duration::from_micros(20_000 + 250 * crowd as u64);
+        let mut pause = Duration::from_micros(20_000 + 250 * crowd as u64);
         let mut give_up = Micros::MAX;
         tokio::time::sleep(pause.mul_f64(f64::from(host % 64) / 64.0)).await;
         let at = loop {
@@ -60,6 +63,7 @@ impl Machine {
                 Some(at) => break at,
                 None => tokio::time::sleep(pause).await,
             }
+            pause = pause.max(POLL_PAUSE_MAX.min(2 * pause));
         };
         self.record_at(at.max(healing.at), Record::CaughtUp { host });
         self.read(host, Depth::Needed).await;

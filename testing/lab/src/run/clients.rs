@@ -132,11 +132,15 @@ impl Machine {
             Some(unseen) => (Purpose::Unseen(outbreak), unseen),
             None => (Purpose::Outbreak(outbreak), seen),
         };
-        sweep(self.sample(PROBED_DURING, RunState::healthy, rng), async |host| {
+        // A probe costs a replay, and a machine that is late would get more. So a machine that has no share of the
+        // sample has one host probed, and only once that enforces. Replays of a real server would also take the
+        // detector's cores, and warm the witnesses' sandboxes.
+        let share = self.share(PROBED_DURING, outbreak);
+        let awaits_immunity = share == 0 || self.plan.is_real(outbreak);
+        sweep(self.sample(share.max(1), RunState::healthy, rng), async |host| {
             while variant.suits_guards && self.now() < deadline && self.state.lock().healthy(host) {
                 tokio::time::sleep(PROBE_EVERY).await;
-                // Replays of a real server would take the detector's cores, and warm the witnesses' sandboxes.
-                if self.plan.is_real(outbreak) && !self.is_immune(host, outbreak) {
+                if awaits_immunity && !self.is_immune(host, outbreak) {
                     continue;
                 }
                 if let Reply::Block { .. } =
@@ -148,7 +152,8 @@ impl Machine {
         })
         .await;
         self.sleep_until(deadline).await;
-        let mut hosts = self.sample(PROBED_AFTER, RunState::correct, rng);
+        let mut hosts =
+            self.sample(self.share(PROBED_AFTER, outbreak).max(1), RunState::correct, rng);
         if self.plan.is_real(outbreak) {
             // A variant that came before the signature could be reported, and so overtake a slow detector.
             _ = arming.await;
@@ -184,14 +189,18 @@ impl Machine {
         }
     }
 
-    /// Draws this machine's share of a fleet-wide sample of `count` hosts.
+    /// This machine's share of a fleet-wide sample of `count` hosts.
+    fn share(&self, count: usize, outbreak: u32) -> usize {
+        let layout = &self.fleet.layout;
+        share(count, layout.machines() as usize, (layout.place + outbreak) as usize)
+    }
+
     fn sample(
         &self,
         count: usize,
         fit: fn(&RunState, HostId) -> bool,
         rng: &mut StdRng,
     ) -> Vec<HostId> {
-        let count = count.div_ceil(self.fleet.layout.machines() as usize);
         self.local(fit).sample(rng, count).copied().collect()
     }
 
@@ -315,6 +324,25 @@ impl Machine {
                     drop(permit);
                 });
             }
+        }
+    }
+}
+
+/// Spreads `count` evenly over the `machines`, and gives the share of the one whose turn this is.
+fn share(count: usize, machines: usize, turn: usize) -> usize {
+    count * (turn + 1) / machines - count * turn / machines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_machines_shares_add_up_to_the_sample_in_every_outbreak() {
+        for (machines, outbreak) in [(1, 0), (3, 5), (60, 7), (240, 149)] {
+            let shares =
+                (0..machines).map(|place| share(PROBED_DURING, machines, place + outbreak));
+            assert_eq!(shares.sum::<usize>(), PROBED_DURING);
         }
     }
 }

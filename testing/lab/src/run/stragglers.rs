@@ -14,6 +14,8 @@ use crate::history::{Delivery, HostId, Micros, Record, SECOND, WantedId};
 
 /// Outbreaks that begin this close together share one reading of the scheduler's statistics.
 const WAITS_REUSED_FOR: Micros = SECOND / 10;
+/// So do those within this many times what the reading took.
+const READING_ONE_IN: Micros = 50;
 
 impl Machine {
     /// Notes which hosts stay healthy through an outbreak, and how long each had waited for a core
@@ -34,11 +36,12 @@ impl Machine {
 
     fn core_waits(&self, now: Micros) -> Waits {
         let newest = &mut self.stragglers.lock().newest_waits;
-        newest.take_if(|(read_at, _)| now - *read_at > WAITS_REUSED_FOR);
+        newest.take_if(|(stale_at, _)| now > *stale_at);
         let read = || {
             let hosts = self.fleet.layout.local();
             let waits = hosts.filter_map(|it| Some((it, self.fleet.processes.core_wait_us(it)?)));
-            (now, Arc::new(waits.collect()))
+            let waits = Arc::new(waits.collect());
+            (now + WAITS_REUSED_FOR.max((self.now() - now) * READING_ONE_IN), waits)
         };
         newest.get_or_insert_with(read).1.clone()
     }
