@@ -2,11 +2,12 @@
 
 use cordon_ledger::{Block, Certificate, Context, Epoch, Height, Sequence, Voucher};
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
 
 use crate::pulse::{Beat, ChainEnds, Preimage, Proof, Pulse};
 
 /// A gossip message. The order of the variants is part of the wire format (`crates/protocol/README.md`).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
 pub enum Message {
     /// Consecutive blocks, from the height `first`. `more` is set if the sender's log goes on after
     /// them.

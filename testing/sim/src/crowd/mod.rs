@@ -11,6 +11,7 @@
 mod build;
 mod shard;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cordon_host::{Input, LoggedBlock, Message, Record};
@@ -74,6 +75,15 @@ impl Crowd {
     /// When each timed host first enforced the bug.
     pub fn enforced(&self, bug: u32) -> impl Iterator<Item = &[(Time, HostId)]> {
         self.shards.iter().filter_map(move |shard| Some(&shard.enforced.get(&bug)?[..]))
+    }
+
+    /// How many messages of gossip the crowd has sent since the last call, by their kind.
+    pub fn take_sent(&mut self) -> BTreeMap<&'static str, usize> {
+        let mut all = BTreeMap::new();
+        for (kind, count) in self.shards.iter_mut().flat_map(|it| std::mem::take(&mut it.sent)) {
+            *all.entry(kind).or_default() += count;
+        }
+        all
     }
 
     fn schedule(&mut self, at: Time, host: HostId, task: Task) {

@@ -82,6 +82,8 @@ pub(super) struct Shard {
     pub leaving: Vec<(Time, HostId, usize, Arc<Message>)>,
     pub enforced: FxHashMap<u32, Vec<(Time, HostId)>>,
     pub seen: Vec<(HostId, Seen)>,
+    /// How many messages of gossip its hosts have sent, by their kind.
+    pub sent: BTreeMap<&'static str, usize>,
     /// What the checker has been shown already.
     shown: (FxHashSet<Signature>, BTreeMap<Height, Batch>),
     rng: SimRng,
@@ -90,8 +92,9 @@ pub(super) struct Shard {
 impl Shard {
     pub fn new(hosts: usize, rng: SimRng) -> Self {
         let residents = (0..hosts).map(|_| Resident::default()).collect();
-        let (calendar, incoming, outgoing, leaving, enforced, seen, shown) = Default::default();
-        Self { residents, calendar, incoming, outgoing, leaving, enforced, seen, shown, rng }
+        let (calendar, incoming, outgoing, leaving, enforced, seen, sent, shown) =
+            Default::default();
+        Self { residents, calendar, incoming, outgoing, leaving, enforced, seen, sent, shown, rng }
     }
 
     pub fn schedule(&mut self, due: Due) {
@@ -296,6 +299,9 @@ impl Turn<'_> {
             let (datacenter, machine) = places[host.0 as usize];
             (machine.map_or(FIRST_MACHINE + host.0 as usize, usize::from), datacenter)
         };
+        if let Message::Gossip(it) = &**message {
+            *self.shard.sent.entry(it.into()).or_default() += to.len();
+        }
         let cost = match &**message {
             Message::Module { bytes, .. } => BYTE * bytes.len() as u32,
             _ => DATAGRAM,

@@ -33,6 +33,8 @@ pub struct Work {
     pub replays: usize,
     /// By the kind of message. Only intake's kinds are told apart.
     pub datagrams: BTreeMap<&'static str, usize>,
+    /// The messages of gossip that the crowd has sent meanwhile, if there is one.
+    pub crowd: BTreeMap<&'static str, usize>,
 }
 
 /// Each machine has an engine, and a worker for its replays.

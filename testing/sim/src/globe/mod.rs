@@ -136,7 +136,9 @@ impl Globe {
             self.world.run_window()?;
             if self.now().subsec_nanos() == 0 {
                 let work = self.world.cores.is_some().then(|| self.world.take_work());
-                (self.on_second)(self.world.now(), work.unwrap_or_default());
+                let work =
+                    Work { crowd: self.world.crowd().take_sent(), ..work.unwrap_or_default() };
+                (self.on_second)(self.world.now(), work);
             }
         }
         Ok(())

@@ -15,6 +15,8 @@ const FULL_JUNK_FROM: usize = 40_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Trial {
+    /// Nothing happens for 10 s, in which the log shows what the crowd sends. Then one host detects a bug.
+    Rest,
     /// One host detects a bug, at each end of the line and in the middle. Each time, one host in 1,000 dies and another starts.
     One,
     /// 32 hosts detect a bug each, within a second.
@@ -50,6 +52,10 @@ impl Globe {
         let sites = self.conditions.sites;
         self.settle()?;
         match trial {
+            Trial::Rest => {
+                self.run_for(ms(10_000))?;
+                Ok(vec![timed("One bug, after a rest", self.one_bug(0)?, 1000)])
+            }
             Trial::One => [0, sites / 2, sites - 1].into_iter().map(|it| self.churn(it)).collect(),
             Trial::Burst => {
                 let up = self.up.clone();

@@ -102,6 +102,28 @@ pub fn lies(chain: &Chain, host: HostId, percent: u64) -> bool {
 /// Gets each message that reaches a liar: the world, the liar, the sender and the message.
 pub type Liars = Box<dyn FnMut(&mut World, HostId, HostId, Message)>;
 
+/// A core for which hosts queue. In its turn a host reads all its messages, and then its timers fire.
+#[derive(Default)]
+pub struct Core {
+    pub hosts: BTreeSet<HostId>,
+    pub turn_takes: Time,
+    pub turns: usize,
+    free_at: Time,
+    next_turns: BTreeMap<HostId, Time>,
+}
+
+impl Core {
+    /// When a host gets to an input that has come `now`.
+    fn turn(&mut self, now: Time, host: HostId) -> Time {
+        let turn = self.next_turns.entry(host).or_default();
+        if *turn + Time::from_nanos(1) < now {
+            self.free_at = self.free_at.max(now) + self.turn_takes;
+            (*turn, self.turns) = (self.free_at, self.turns + 1);
+        }
+        *turn
+    }
+}
+
 pub struct World {
     now: Time,
     genesis: Chain,
@@ -112,6 +134,8 @@ pub struct World {
     pub cut_off: BTreeSet<HostId>,
     /// These hosts get no core until that time.
     pub stalled: (BTreeSet<HostId>, Time),
+    /// These hosts share one core, on which they take turns.
+    pub crowded: Core,
     /// These hosts hear nothing, and are still heard.
     pub deaf: BTreeSet<HostId>,
     /// The size of all the inputs that have been sent to members in candidates.
@@ -186,6 +210,7 @@ impl World {
             liars: None,
             cut_off,
             stalled: Default::default(),
+            crowded: Core::default(),
             deaf: BTreeSet::new(),
             candidate_bytes,
             pulls_from_members: 0,
@@ -369,9 +394,14 @@ impl World {
                     // The hosts get their turns in no useful order, and each reads its socket before its timers fire.
                     let turn = self.stalled.1
                         + Time::from_micros(Digest::of("turn", &to).word(0) % 20_000);
-                    let is_tick = matches!(input, Input::Tick);
-                    self.ticks.extend(is_tick.then_some((to, turn + Time::from_nanos(1))));
-                    self.post(to, turn + Time::from_nanos(is_tick.into()) - at, input)
+                    self.put_off(to, turn, input)
+                }
+                input
+                    if self.crowded.hosts.contains(&to)
+                        && let turn = self.crowded.turn(at, to)
+                        && at < turn =>
+                {
+                    self.put_off(to, turn, input)
                 }
                 input if self.hosts.contains_key(&to) => self.step(to, input),
                 Input::Message { from, message } => {
@@ -383,6 +413,12 @@ impl World {
             }
         }
         self.now = end;
+    }
+
+    fn put_off(&mut self, host: HostId, turn: Time, input: Input) {
+        let is_tick = matches!(input, Input::Tick);
+        self.ticks.extend(is_tick.then_some((host, turn + Time::from_nanos(1))));
+        self.post(host, turn + Time::from_nanos(is_tick.into()) - self.now, input)
     }
 
     pub fn step(&mut self, me: HostId, input: Input) {
