@@ -1218,3 +1218,10 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | The cases of verdict-531 and verdict-532 are marked as fixed | They check the same |
 | The case of verdict-530 asserts what it expected, and expects the same behind a greeting that cannot be repeated | Stricter |
+
+## Changes with the one rule for lateness
+
+| Change | Verdict |
+|---|---|
+| `hosts_that_wait_for_a_core_repair_more_slowly` asserted the pause between repairs, which is gone. It now asserts that a silent committee costs a host 60 messages in 10 s at most, and a slow host no more than a quick one | **Changed with the rule that it tested.** Not yet second-read |
+| `crowded.rs` is new, and the host tests' world has a shared core for it. The simulator's `globe` has a trial `rest`, and logs what the crowd sends | They only add |

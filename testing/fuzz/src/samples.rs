@@ -297,6 +297,7 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
         gossip::Message::Voucher(voucher(1)),
         gossip::Message::HandBack(voucher(2)),
         gossip::Message::DoNotHold,
+        gossip::Message::Foster,
         gossip::Message::Beat(Epoch(0), beat),
         gossip::Message::Pulse(pulse),
         gossip::Message::Graft { rank: 0 },

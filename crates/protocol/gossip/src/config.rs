@@ -15,16 +15,17 @@ use cordon_ledger::Time;
 /// outbreaks on a fleet of 40,000. The price is about eight copies for each host.
 pub const NEAR_RINGS: u32 = 8;
 
-/// Where the tree works and nothing has gone wrong lately, a host floods only this many of them. That makes up for a
-/// lost datagram, and starts a wide flood wherever the tree has failed.
-pub const CALM_FLOOD: usize = 1;
+/// A host's *uncles* are the branches this many places from its own, and a branch floods the hosts that have it as
+/// their first uncle. Those copies arrive together with the parent's, so they seldom wake a host again.
+pub const UNCLES: [i64; 4] = [-1, 1, -2, 2];
 
-/// A host floods this many if it has lately seen the tree fail, for itself or for a neighbour. Losses and dead hosts
-/// then leave a host out only if they hit seven ways to it at once.
+/// For this long after a child has lost a pulse, a branch floods all the hosts whose uncle it is. With 1% of
+/// datagrams lost and 5% of hosts down, one host in eight million then misses all five copies.
+pub const LOSSY_FOR: Time = Time::from_secs(30);
+
+/// A host floods this many near neighbours if one of the others has found the tree broken. Losses and dead hosts
+/// then leave a host out only if they hit eight ways to it at once.
 pub const NARROW_FLOOD: usize = 6;
-
-/// It does so for this long. Where 1% of datagrams are lost, five hosts in six have seen a failure within that time.
-pub const WARY_FOR: Time = Time::from_secs(30);
 
 /// The tree has failed if the parent's copy is this much later than a neighbour's. It allows for a parent that
 /// has to wait for a core.
@@ -58,37 +59,29 @@ pub const TELLS_ALL_MEMBERS_LAG_MAX: Time = Time::from_millis(50);
 
 // Grafts.
 
-/// When its pulse is this many milliseconds late, a host asks this many more near neighbours to push to it. The
-/// first wait is longer than a busy machine's usual delay, and the last leaves time to answer before [`PULSE_GRACE`].
-pub const GRAFT_WAVES: [(u64, usize); 3] = [(140, 2), (190, 4), (240, 10)];
+/// When its pulse is this many milliseconds late, a leaf asks this many more nearby hosts for it. The first wait is
+/// longer than a busy machine's usual delay, and the last leaves time to answer before [`PULSE_GRACE`].
+pub const ASKS_OF_LEAF: [(u64, usize); 2] = [(160, 1), (230, 4)];
 
-/// A neighbour does so for the rest of that slot. Most pulses are late for a reason that does not last, such as a lost
-/// datagram or a busy machine, and every further copy would wake the host.
-pub const FIRST_GRAFT_FOR: Time = Time::from_millis(250);
+/// A branch asks sooner, which spares its leaves from asking.
+pub const ASKS_OF_BRANCH: [(u64, usize); 3] = [(80, 1), (120, 2), (230, 4)];
 
-/// A graft that is asked for again lasts this long. The host then has one late pulse, and asks again if it must.
-pub const GRAFT_FOR: Time = Time::from_secs(5);
+/// A parent has failed if its copy of a pulse is this much later than another's.
+pub const OUTRUN_BY: Time = Time::from_millis(40);
 
-/// It counts as asked for again if the last one ended at most this long ago, which is before the slot after next.
-pub const GRAFT_RENEWED_WITHIN: Time = Time::from_millis(700);
+/// A foster parent pushes to a host for this long.
+pub const FOSTER_FOR: Time = Time::from_secs(5);
 
-// The allowance for a busy machine.
+/// A host that still needs it asks again this long before that ends.
+pub const FOSTER_RENEWED_BEFORE: Time = Time::from_millis(1200);
+
+// Patience on a busy machine.
 
 /// A timer that fires this late has waited for a core.
 pub const TIMER_LATE_FROM: Time = Time::from_millis(5);
 
-/// The wait that it was to end is longer by this many times its delay, of which one has passed already.
-pub const ALLOWANCE_PER_DELAY: u32 = 3;
-
-/// The waits for one pulse are longer by this much at most, so a slow host that liars surround still polls in time.
-pub const ALLOWANCE_MAX: Time = Time::from_millis(400);
-
-/// Each further step of a repair waits this many times as long as timers have lately been late. Repair then stops
-/// growing while hosts wait about 20 ms for a core, and that is soon enough for a pulse to be in time.
-pub const PAUSE_PER_DELAY: u32 = 32;
-
-/// With no longer pauses than this, a host has asked six near neighbours and two members before its lease ends.
-pub const PAUSE_MAX: Time = Time::from_millis(1500);
+/// The host then gives its parent as long to get a core too, but no longer than this.
+pub const PARENTS_TURN_MAX: Time = Time::from_millis(400);
 
 // Pulses. `journal/decisions/pulse.md` has their measurements.
 

@@ -20,7 +20,7 @@ use crate::progress::NeighbourProgress;
 #[derive(Default)]
 pub(crate) struct Flood {
     /// The blocks at the end of the log that have yet to be flooded. It is `None` if they cannot be
-    /// flooded, and then the neighbours get only a `Have`.
+    /// flooded, and then peers get only a `Have`.
     fresh: Option<Vec<Block>>,
     due: Option<Time>,
     is_urgent: bool,
@@ -52,7 +52,8 @@ impl Flood {
         }
         let (height, is_urgent) = (cx.chain.height(), std::mem::take(&mut self.is_urgent));
         let Some(fresh) = self.fresh.take() else {
-            let to = self.progress.tell(overlay.near(), height);
+            let to = if is_urgent { overlay.near() } else { &grafts.granted(cx.now) };
+            let to = self.progress.tell(to, height);
             return out.push(Output::Send(to, Message::have(cx)));
         };
         for (first, block) in (height.next().0 - fresh.len() as u64..).map(Height).zip(fresh) {

@@ -5,11 +5,12 @@
 //!
 //! 1. **Push.** Members send to a few hosts in every datacenter, and a tree carries the message on
 //!    to every host.
-//! 2. **Flood.** Each host passes the message to one near neighbour, to six if the tree has lately failed nearby, or
-//!    to all 16 if it has failed here. So a bad relay delays nobody. A block or a certificate whose signatures are enforced already is not flooded.
+//! 2. **Flood.** Each branch of the tree also passes the message to the next branch and its leaves. A leaf whose parent's
+//!    copy is missing passes it to its 16 near neighbours, and they to six more. So a bad relay delays nobody.
+//!    A block or a certificate whose signatures are enforced already is not flooded.
 //! 3. **Pulse.** Twice a second, f+1 members' sealed progress goes down the tree too. It also tells a
 //!    host whether it is current.
-//! 4. **Repair.** A host whose pulse is late asks its neighbours to push to it. It then polls members and
+//! 4. **Repair.** A host whose pulse is late asks nearby hosts for it. It then polls members and
 //!    peers. Both are within fixed budgets.
 //!
 //! A host that learns from either of the last two that it is behind *pulls* what it lacks. A
@@ -25,7 +26,6 @@
 //! `certificates` fetches and floods the newest certificate, `vouchers` does so for a lone signature's voucher, and `config` has every timing and
 //! limit.
 
-mod allowance;
 mod certificates;
 mod config;
 mod flood;
@@ -35,6 +35,7 @@ mod held;
 mod message;
 mod output;
 mod overlay;
+mod patience;
 mod prefetch;
 mod progress;
 mod pull;

@@ -39,7 +39,7 @@ pub enum Message {
         rank: u64,
     },
     Answer(Answer),
-    /// Asks a near neighbour to push its pulses, from this rank on, and its blocks to the sender for a while.
+    /// Asks a nearby host for one pulse of this rank or a higher one, as soon as it has that.
     Graft {
         rank: u64,
     },
@@ -55,6 +55,8 @@ pub enum Message {
     HandBack(Voucher),
     /// Asks the sender's parent to send it each certificate and block at once, for a while.
     DoNotHold,
+    /// Asks a nearby host to push everything to the sender for a while, in place of its parent.
+    Foster,
 }
 
 /// The answer to [`Message::WantPulse`].

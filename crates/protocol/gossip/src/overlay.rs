@@ -8,9 +8,9 @@
 //! that goes rack by rack. Most packets go to such near hosts. A few of a host's neighbours are far
 //! away, so that an attacker who holds a row of racks cannot surround any host.
 
-use cordon_ledger::{Chain, Digest, HostId, Shuffle};
+use cordon_ledger::{Chain, Context, Digest, HostId, Shuffle};
 
-use crate::config::{FAN_OUT, NEAR_DISTANCE_MAX, NEAR_RINGS, RINGS, SEEDERS};
+use crate::config::{FAN_OUT, NEAR_DISTANCE_MAX, NEAR_RINGS, RINGS, SEEDERS, UNCLES};
 
 /// One host's peers in the overlay.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +20,10 @@ pub struct Overlay {
     pub children: Vec<HostId>,
     /// The hosts up to the next branch of the tree, if this host is a branch. It is their parent.
     pub leaves: Vec<HostId>,
+    /// The branches on either side of this host's own, which stand in for that.
+    pub uncles: Vec<HostId>,
+    /// If this host is a branch, the hosts that have it as their first uncle, as their second, and so on.
+    pub nephews: Vec<Vec<HostId>>,
     /// The near neighbours, and then the far ones. This host is a neighbour of each of them too.
     pub neighbours: Vec<HostId>,
     /// The roots of the trees that this host pushes to, if it is a member.
@@ -50,14 +54,26 @@ impl Tree {
     }
 
     fn position(&self, rank: u32) -> u32 {
-        let offset = (u64::from(self.ranks.at(rank)) * self.len).div_ceil(self.size.into());
-        ((self.start + offset) % self.len) as u32
+        self.group(self.ranks.at(rank)).next().unwrap_or_default()
     }
 
-    /// The rank of the last branch that is at or before `position`.
-    fn rank(&self, position: u32) -> u32 {
+    /// The positions of the branch that is at this place round the datacenter, and of its leaves.
+    fn group(&self, place: u32) -> impl Iterator<Item = u32> {
+        let offset = |place: u32| (u64::from(place) * self.len).div_ceil(self.size.into());
+        (offset(place)..offset(place + 1)).map(|it| ((self.start + it) % self.len) as u32)
+    }
+
+    /// The place of the last branch that is at or before `position`.
+    fn place(&self, position: u32) -> u32 {
         let offset = (u64::from(position) + self.len - self.start) % self.len;
-        self.ranks.rank_of((offset * u64::from(self.size) / self.len) as u32)
+        (offset * u64::from(self.size) / self.len) as u32
+    }
+
+    /// The other places that are [`UNCLES`] from `place`, counted in this direction.
+    fn around(&self, place: u32, direction: i64) -> impl Iterator<Item = u32> {
+        let others = UNCLES.iter().take(self.size as usize - 1);
+        others
+            .map(move |it| (i64::from(place) + direction * it).rem_euclid(self.size.into()) as u32)
     }
 
     fn siblings(&self, from_rank: u32) -> impl Iterator<Item = u32> {
@@ -72,12 +88,16 @@ impl Overlay {
         let Some((datacenter, position)) = fleet.place(me) else { return overlay };
         let (len, at) = (fleet.positions(datacenter), |position| fleet.at(datacenter, position));
         let tree = Tree::new(chain, datacenter);
-        let rank = tree.rank(position);
+        let place = tree.place(position);
+        let rank = tree.ranks.rank_of(place);
+        overlay.uncles =
+            tree.around(place, 1).flat_map(|it| tree.group(it).take(1)).map(at).collect();
         if tree.position(rank) == position {
             overlay.parent = (rank / FAN_OUT).checked_sub(1).map(|rank| at(tree.position(rank)));
             overlay.children = tree.siblings((rank + 1).saturating_mul(FAN_OUT)).map(at).collect();
-            let after = (1..len).map(|step| (position + step) % len);
-            overlay.leaves = after.take_while(|&it| tree.rank(it) == rank).map(at).collect();
+            overlay.leaves = tree.group(place).skip(1).map(at).collect();
+            overlay.nephews =
+                tree.around(place, -1).map(|it| tree.group(it).map(at).collect()).collect();
         } else {
             overlay.parent = Some(at(tree.position(rank)));
         }
@@ -139,10 +159,30 @@ impl Overlay {
         &self.neighbours[self.near..]
     }
 
+    /// Whether the tree brings this host its pushes from `peer`. A root gets them from members.
+    pub fn is_above(&self, cx: Context, peer: HostId) -> bool {
+        self.parent.map_or_else(|| cx.chain.committee().has(peer), |parent| parent == peer)
+    }
+
+    /// Whether `peer` may push to this host unasked, even if it is no member.
+    pub fn is_nearby(&self, peer: HostId) -> bool {
+        self.parent == Some(peer) || self.uncles.contains(&peer) || self.near().contains(&peer)
+    }
+
+    /// Whether `peer` is a child or a leaf of this host.
+    pub fn is_below(&self, peer: HostId) -> bool {
+        self.leaves.contains(&peer) || self.children.contains(&peer)
+    }
+
+    /// Whether `peer` may ask this host to push to it.
+    pub fn may_graft(&self, peer: HostId) -> bool {
+        self.near().contains(&peer) || self.nephews.iter().any(|it| it.contains(&peer))
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = HostId> {
-        let all =
-            [self.parent.as_slice(), &self.children, &self.leaves, &self.roots, &self.neighbours];
-        all.into_iter().flatten().copied()
+        let tree = [self.parent.as_slice(), &self.children, &self.leaves, &self.roots];
+        let beside = [&self.uncles, &self.neighbours].into_iter().chain(&self.nephews);
+        tree.into_iter().flatten().chain(beside.flatten()).copied()
     }
 }
 

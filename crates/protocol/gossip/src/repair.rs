@@ -131,7 +131,7 @@ impl Repair {
             Some(_) => self.next_for_pulse(cx, nonce, pulses, rng),
         };
         self.budget.charge(cx.now, POLL_COST);
-        self.resumes = cx.now + pause + pulses.allowance.pause();
+        self.resumes = cx.now + pause;
         let (height, sequence) = (cx.chain.height(), cx.sequence());
         if !pulses.has_caught_up() {
             return out.push(Output::Send(vec![peer], Message::Poll(height, sequence)));
@@ -153,7 +153,6 @@ impl Repair {
         pulses: &mut Pulses,
         rng: &mut StdRng,
     ) -> (HostId, Time) {
-        pulses.on_overdue(cx.now);
         let patience = cx.chain.fleet().genesis().round_trip + HEDGE_AFTER;
         if let Some(helper) = self.helper.take() {
             return (helper, patience);
@@ -210,7 +209,7 @@ impl Repair {
                 [false, true] => self.tightens_from,
                 [false, false] => Time::ZERO,
             };
-        let needed = pulses.overdue_at().map(|it| (it + pulses.allowance.pause()).min(clocks_due));
+        let needed = pulses.overdue_at().map(|it| it.min(clocks_due));
         needed.unwrap_or_default().max(self.resumes).max(self.budget.allowed_from())
     }
 }

@@ -79,11 +79,12 @@ impl Vouchers {
         self.hand_back_at.get_or_insert(now + HAND_BACK_AFTER);
     }
 
-    /// Has the latest voucher flooded again, to the neighbours that may still lack it, if it is this one.
-    pub fn flood_again(&mut self, cx: Context, signature: Signature) {
+    /// A neighbour has found the tree broken for this voucher. If it is the latest, it is flooded again.
+    pub fn on_alarm(&mut self, cx: Context, signature: Signature) {
         if self.latest == Some(signature) {
             self.unsent = cx.confirmed.voucher(cx.chain, signature).cloned();
         }
+        self.progress.is_alarmed |= self.unsent.is_some() || !cx.enforces(signature);
     }
 
     /// Whether a member may check a hand-back from this host now. Any host may send one, so liars get one check each

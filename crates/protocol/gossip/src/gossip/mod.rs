@@ -96,7 +96,6 @@ impl Gossip {
         }
         match message {
             Message::Pull { first } => {
-                self.grafts.grant(cx.now, &self.overlay, from);
                 out.push(match first <= height {
                     true => Output::Serve { to: from, first },
                     false => Output::Send(vec![from], Message::have(cx)),
@@ -140,7 +139,8 @@ impl Gossip {
             Message::DoNotHold if self.overlay.leaves.contains(&from) => {
                 self.held.hurry(cx.now, from, out)
             }
-            Message::DoNotHold => {}
+            Message::Foster if self.overlay.may_graft(from) => self.grafts.foster(cx.now, from),
+            Message::DoNotHold | Message::Foster => {}
             Message::PullCertificate => out.push(Output::ServeCertificate(from)),
             Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
                 self.certificates.queue_for_check(from, certificate, out)
@@ -193,15 +193,19 @@ impl Gossip {
         if self.overlay.near().contains(&from)
             && !self.overlay.farthest_near(NARROW_FLOOD).contains(&from)
             && self.overlay.parent != Some(from)
+            && !self.overlay.uncles.contains(&from)
+            && !self.grafts.has_asked(cx.now, from)
             && !cx.chain.committee().has(from)
         {
-            self.grafts.on_failure(cx.now);
             match push {
-                Message::Certificate(it) if it.sequence() == cx.sequence() => {
-                    self.certificates.schedule_flood(cx, &self.overlay)
+                Message::Certificate(it) if it.sequence() >= cx.sequence() => {
+                    self.certificates.progress.is_alarmed = true;
+                    if it.sequence() == cx.sequence() {
+                        self.certificates.schedule_flood(cx, &self.overlay)
+                    }
                 }
-                Message::Voucher(it) => self.vouchers.flood_again(cx, it.signature),
-                _ => {}
+                Message::Voucher(it) => self.vouchers.on_alarm(cx, it.signature),
+                _ => self.flood.progress.is_alarmed |= push.pushed() > Some(cx.chain.height()),
             }
         }
     }
@@ -263,19 +267,14 @@ impl Gossip {
             && !self.puller.shuns(cx, from)
     }
 
-    /// Whether `peer` is expected to push to this host: a near neighbour, its parent in the tree,
-    /// or a member.
+    /// Whether `peer` is expected to push to this host: a nearby host or a member.
     fn is_source(&self, cx: Context, peer: HostId) -> bool {
-        self.is_near(peer) || cx.chain.committee().has(peer)
+        self.overlay.is_nearby(peer) || cx.chain.committee().has(peer)
     }
 
     /// Whether the overlay or this host chose `peer`. Any other peer chose to speak to this host.
     fn is_known(&self, cx: Context, peer: HostId) -> bool {
         self.is_source(cx, peer) || self.overlay.far().contains(&peer) || self.repair.has(peer)
-    }
-
-    fn is_near(&self, peer: HostId) -> bool {
-        self.overlay.near().contains(&peer) || self.overlay.parent == Some(peer)
     }
 
     /// Handles the claim of `peer` to have this height and this certificate. The claim may be
@@ -340,7 +339,7 @@ impl Gossip {
     /// of the datacenter's hosts.
     fn on_claim(&mut self, cx: Context, peer: HostId, height: Height, known: bool) {
         let (fleet, mut long_from) = (cx.chain.fleet(), cx.now);
-        let near = self.is_near(peer);
+        let near = self.overlay.is_nearby(peer);
         if let Some(home) =
             fleet.datacenter_of(cx.me).filter(|_| !near && !cx.chain.committee().has(cx.me))
         {
@@ -511,8 +510,8 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.pulses.allowance.on_turn(cx.now);
-        let extra = self.pulses.allowance.extra;
+        self.pulses.patience.on_turn(cx.now);
+        let extra = self.pulses.patience.extra;
         self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
         self.certificates.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_certificate(cx, out);
@@ -529,13 +528,17 @@ impl Gossip {
     }
 
     fn next_widening_or_graft(&self) -> Option<Time> {
-        let extra = self.pulses.allowance.extra;
+        let extra = self.pulses.patience.extra;
         let widenings = [
             self.certificates.progress.next_tick(extra),
             self.vouchers.progress.next_tick(extra),
             self.flood.progress.next_tick(extra),
         ];
-        widenings.into_iter().flatten().chain(self.grafts.next_tick(&self.pulses)).min()
+        widenings
+            .into_iter()
+            .flatten()
+            .chain(self.grafts.next_tick(&self.overlay, &self.pulses))
+            .min()
     }
 
     pub fn next_tick(&self, now: Time) -> Time {

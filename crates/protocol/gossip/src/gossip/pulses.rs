@@ -3,6 +3,7 @@
 use cordon_ledger::{Context, Height, HostId, SecretKey, Sequence, Time};
 
 use super::Gossip;
+use crate::config::OUTRUN_BY;
 use crate::message::{Answer, Message};
 use crate::output::Output;
 use crate::pull::is_long;
@@ -51,10 +52,10 @@ impl Gossip {
             self.pulses.on_caught_up(cx.now, attested_at);
             self.repair.on_caught_up(cx.now);
         }
-        self.pulses.allowance.on_turn(cx.now);
+        self.pulses.patience.on_turn(cx.now);
         let waits =
             [self.next_widening_or_graft(), Some(self.repair.next_tick(cx.now, &self.pulses))];
-        self.pulses.allowance.expect_turn(cx.now, waits.into_iter().flatten().min());
+        self.pulses.patience.expect_turn(cx.now, waits.into_iter().flatten().min());
         self.pulses.beats.beat(cx, &self.pulses.clock, &mut self.own_chains, key, out);
     }
 
@@ -82,7 +83,7 @@ impl Gossip {
         (nonce, rank): (u64, u64),
         out: &mut Vec<Output>,
     ) {
-        let served = self.pulses.serve(from, rank);
+        let served = self.pulses.serve(cx.now, from, rank);
         let pulse = served.as_ref().and_then(Pulse::sealed);
         if let Some(hashed) = served.filter(Pulse::is_hashed) {
             self.send_with_ends(from, hashed, out);
@@ -93,7 +94,7 @@ impl Gossip {
     }
 
     pub(super) fn give_ends(&mut self, cx: Context, to: HostId, out: &mut Vec<Output>) {
-        if let Some(pulse) = self.pulses.serve_again(to) {
+        if let Some(pulse) = self.pulses.serve_again(cx.now, to) {
             let hashed = self.pulses.beats.with_preimages(cx, pulse, &mut self.pulses.chains);
             self.send_with_ends(to, hashed, out);
         }
@@ -170,10 +171,17 @@ impl Gossip {
     }
 
     pub(super) fn on_graft(&mut self, cx: Context, from: HostId, rank: u64, out: &mut Vec<Output>) {
-        if self.grafts.grant(cx.now, &self.overlay, from)
-            && let Some(pulse) = self.pulses.serve(from, rank)
-        {
+        let is_below = self.overlay.is_below(from);
+        if !is_below && !self.overlay.may_graft(from) {
+            return;
+        }
+        if let Some(pulse) = self.pulses.serve(cx.now, from, rank) {
+            if is_below && self.pulses.accepted_at + OUTRUN_BY <= cx.now {
+                self.grafts.on_loss(cx.now);
+            }
             out.push(Output::Send(vec![from], Message::pulse(pulse, Vec::new())));
+        } else if !is_below {
+            self.grafts.owe_pulse(cx.now, from);
         }
     }
 
@@ -195,6 +203,7 @@ impl Gossip {
         }
         let (after, mine) = (pulse.rank() + 1, self.pulses.next_rank());
         self.pulses.progress.record(&self.overlay, from, after, mine);
+        self.grafts.on_copy(cx, &self.overlay, from, pulse.rank());
         if after > mine
             && self.pulses.has_caught_up()
             && pulse.epoch == cx.chain.committee().epoch()
@@ -277,6 +286,11 @@ impl Gossip {
             if peer != cx.me && !senders.contains(&peer) && !to.contains(&peer) {
                 to.push(peer);
             }
+        }
+        self.grafts.on_pulse_sent(cx.now);
+        if pulse.is_firm() {
+            let senders = Vec::from_iter(from.into_iter().chain(senders));
+            self.grafts.on_firm_pulse(cx, overlay, (pulse.rank(), &senders), out);
         }
         self.held.release(out);
         let sealed = pulse.sealed();

@@ -19,8 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Context, Height, HostId, Time};
 
-use crate::allowance::Allowance;
 use crate::config::{LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
+use crate::patience::Patience;
 use crate::progress::NeighbourProgress;
 pub(crate) use clock::FleetClock;
 pub use format::{Beat, Preimage, Proof, Pulse};
@@ -55,8 +55,7 @@ impl Waiting {
 pub(crate) struct Pulses {
     pub clock: FleetClock,
     pub beats: Beats,
-    /// It starts afresh with each firm pulse.
-    pub allowance: Allowance,
+    pub patience: Patience,
     pub chains: KnownChains,
     /// The rank after the last pulse that each neighbour has sent or been sent.
     pub progress: NeighbourProgress<u64>,
@@ -71,9 +70,8 @@ pub(crate) struct Pulses {
     served: BTreeSet<HostId>,
     /// Those that have been given the ends for it, on request.
     given_ends: BTreeSet<HostId>,
-    /// Whether the newest pulse arrived two slots ago. The host then gives it to nobody, since to a peer
-    /// whose clock has fallen behind the fleet's it could look new.
-    is_stale: bool,
+    /// When the host accepted it, and passed it on.
+    pub accepted_at: Time,
     /// There is one entry at most for each peer whose pushes are checked, and each recent poll.
     waiting: BTreeMap<HostId, Waiting>,
     /// Whether a waiting pulse may have become acceptable.
@@ -101,23 +99,24 @@ impl Pulses {
 
     /// The pulse for a peer that wants this rank or a higher one. A pulse is far larger than a poll, so
     /// each peer can draw it only once.
-    pub fn serve(&mut self, peer: HostId, rank: u64) -> Option<Pulse<Proof>> {
-        (self.would_serve(peer, rank) && self.served.insert(peer) && !self.is_stale)
+    pub fn serve(&mut self, now: Time, peer: HostId, rank: u64) -> Option<Pulse<Proof>> {
+        (self.would_serve(peer, rank) && self.served.insert(peer) && !self.is_stale(now))
             .then(|| self.newest.clone())?
     }
 
     /// The same, for a peer that lacks the ends to check it.
-    pub fn serve_again(&mut self, peer: HostId) -> Option<Pulse<Proof>> {
-        self.newest.as_ref().filter(|_| !self.is_stale && self.given_ends.insert(peer)).cloned()
+    pub fn serve_again(&mut self, now: Time, peer: HostId) -> Option<Pulse<Proof>> {
+        (!self.is_stale(now) && self.given_ends.insert(peer)).then(|| self.newest.clone())?
     }
 
     pub fn would_serve(&self, peer: HostId, rank: u64) -> bool {
         self.next_rank() > rank && !self.served.contains(&peer)
     }
 
-    /// The host is polling for a pulse that is overdue.
-    pub fn on_overdue(&mut self, now: Time) {
-        self.is_stale |= self.heard_at.is_some_and(|at| at + 2 * SLOT <= now);
+    /// Whether the newest pulse arrived two slots ago. The host then gives it to nobody, since to a peer
+    /// whose clock has fallen behind the fleet's it could look new.
+    fn is_stale(&self, now: Time) -> bool {
+        self.heard_at.is_some_and(|at| at + 2 * SLOT <= now)
     }
 
     /// The least rank of a pulse that would be new to the host.
@@ -134,7 +133,7 @@ impl Pulses {
         // A false hint must not have the host poll faster than its budget fills.
         let hinted = next.and_then(|clock| self.clock.hinted_time_of(clock));
         let sooner = |at: Time| overdue.min((at + PULSE_GRACE).max(arrived + POLL_COST));
-        Some(hinted.map_or(overdue, sooner) + self.allowance.extra)
+        Some(hinted.map_or(overdue, sooner) + self.patience.extra)
     }
 
     /// Keeps a well-formed pulse of the sitting committee until the host has read its socket.
@@ -202,12 +201,12 @@ impl Pulses {
         self.clock.has_passed(arrived, pulse.clock());
         if pulse.is_firm() {
             self.firm = (Some(pulse.slot()), arrived);
-            self.allowance.on_firm_pulse();
+            self.patience.extra = Time::ZERO;
             self.firm_height = Some(pulse.highest().0);
         }
         self.served.clear();
         self.given_ends.clear();
-        self.is_stale = false;
+        self.accepted_at = now;
         (self.newest, self.heard_at) = (Some(pulse), Some(arrived));
         self.renew(now);
     }

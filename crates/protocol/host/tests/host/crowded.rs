@@ -35,11 +35,14 @@ fn cost(turn_micros: u64, percent_down: u64) -> Cost {
     Cost { messages, turns, last }
 }
 
+/// On the slow core, one turn for each host takes longer than a slot.
 #[test]
-fn a_slow_core_makes_no_more_work() {
-    for percent_down in [0, 10] {
-        for turn_micros in [1, 300, 600, 900, 1200, 2000] {
-            println!("{percent_down} {turn_micros} {:.1?}", cost(turn_micros, percent_down));
-        }
-    }
+fn a_slow_core_makes_no_more_work_even_with_a_tenth_of_the_hosts_down() {
+    let [quick, slow] = [1, 2000].map(|turn_micros| cost(turn_micros, 10));
+    assert!(
+        slow.messages <= quick.messages + 1.0 && slow.turns <= quick.turns,
+        "{quick:?}, {slow:?}"
+    );
+    assert!(quick.messages <= 40.0, "{quick:?}");
+    assert!(slow.last <= ms(2000), "{slow:?}");
 }

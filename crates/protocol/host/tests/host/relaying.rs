@@ -213,7 +213,7 @@ fn messages_with_no_pulse(is_slow: bool) -> usize {
 }
 
 #[test]
-fn hosts_that_wait_for_a_core_repair_more_slowly() {
+fn a_silent_committee_costs_a_host_few_messages_and_no_more_if_it_waits_for_a_core() {
     let [quick, slow] = [false, true].map(messages_with_no_pulse);
-    assert!(2 * slow <= quick, "{quick}, {slow}");
+    assert!(slow <= quick && quick <= 60, "{quick}, {slow}");
 }

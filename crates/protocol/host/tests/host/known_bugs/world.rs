@@ -113,12 +113,13 @@ pub struct Core {
 }
 
 impl Core {
-    /// When a host gets to an input that has come `now`.
-    fn turn(&mut self, now: Time, host: HostId) -> Time {
+    /// When a host gets to an input that has come `now`. As in the agent, a branch goes first.
+    fn turn(&mut self, now: Time, host: HostId, is_branch: bool) -> Time {
         let turn = self.next_turns.entry(host).or_default();
         if *turn + Time::from_nanos(1) < now {
             self.free_at = self.free_at.max(now) + self.turn_takes;
-            (*turn, self.turns) = (self.free_at, self.turns + 1);
+            *turn = if is_branch { now + self.turn_takes } else { self.free_at };
+            self.turns += 1;
         }
         *turn
     }
@@ -374,7 +375,8 @@ impl World {
                             | gossip::Message::HashedPulse(..)
                             | gossip::Message::Voucher(_)
                             | gossip::Message::HandBack(_)
-                            | gossip::Message::DoNotHold,
+                            | gossip::Message::DoNotHold
+                            | gossip::Message::Foster,
                         ),
                 } if self.released.contains(&from) || self.released.contains(&to) => {}
                 Input::Message { from, .. }
@@ -398,7 +400,8 @@ impl World {
                 }
                 input
                     if self.crowded.hosts.contains(&to)
-                        && let turn = self.crowded.turn(at, to)
+                        && let is_branch = !self.hosts[&to].overlay().leaves.is_empty()
+                        && let turn = self.crowded.turn(at, to, is_branch)
                         && at < turn =>
                 {
                     self.put_off(to, turn, input)
