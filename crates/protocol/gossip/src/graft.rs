@@ -41,6 +41,8 @@ pub(crate) struct Grafts {
     granted: BTreeMap<HostId, Grant>,
     /// The foster parent, and until when it pushes to this host.
     foster: Option<(HostId, Time)>,
+    /// Until when all the nearby hosts do.
+    asked_all_until: Time,
     race: Race,
     /// How many times the host has asked for the pulse that is late, and whom.
     steps: usize,
@@ -92,7 +94,18 @@ impl Grafts {
 
     /// Whether the host has asked `peer` to push to it.
     pub fn has_asked(&self, now: Time, peer: HostId) -> bool {
-        self.foster_parent(now) == Some(peer) || self.asked.contains(&peer)
+        now < self.asked_all_until
+            || self.foster_parent(now) == Some(peer)
+            || self.asked.contains(&peer)
+    }
+
+    /// The host is far behind and has missed a handover. The tree may have changed since, and no pulse will show which
+    /// peer is of help. So it asks all of them to push to it, which lets it enforce new certificates while it catches up.
+    pub fn on_left_behind(&mut self, now: Time, overlay: &Overlay, out: &mut Vec<Output>) {
+        if self.asked_all_until < now + FOSTER_RENEWED_BEFORE {
+            self.asked_all_until = now + FOSTER_FOR;
+            out.push(Output::Send([overlay.near(), &overlay.uncles].concat(), Message::Foster));
+        }
     }
 
     /// `from` has sent a pulse of this rank.

@@ -298,6 +298,9 @@ impl Gossip {
         let known = self.is_known(cx, peer);
         if known && !self.puller.shuns(cx, peer) {
             self.certificates.ask_if_newer(cx, peer, sequence, out);
+            if sequence.epoch > cx.chain.committee().epoch() && is_long(cx, height) {
+                self.grafts.on_left_behind(cx.now, &self.overlay, out);
+            }
         }
         if height > cx.chain.height() {
             self.on_claim(cx, peer, height, known);
