@@ -26,6 +26,7 @@
 //! `certificates` fetches and floods the newest certificate, `vouchers` does so for a lone signature's voucher, and `config` has every timing and
 //! limit.
 
+mod backlog;
 mod certificates;
 mod config;
 mod flood;

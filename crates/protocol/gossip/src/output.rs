@@ -16,6 +16,8 @@ pub enum Output {
     /// Check this peer's certificate, which is newer than any that the host has. Then call
     /// [`crate::Gossip::on_certificate`] or [`crate::Gossip::on_forged`].
     CheckCertificate(HostId, Certificate),
+    /// Check the blocks of [`crate::Gossip::take_backlog`].
+    CheckBacklog,
     /// This peer's certificate is by a committee that the log will not reach soon. If the host can
     /// check it nevertheless, call [`crate::Gossip::on_later_certificate`] or [`crate::Gossip::on_forged`].
     LookAhead(HostId, Certificate),

@@ -88,6 +88,8 @@ pub(crate) struct Puller {
     /// When the host began to check a page, if it is doing so. It pulls nothing meanwhile, since that
     /// would fetch another copy of the page.
     pub checking_since: Option<Time>,
+    /// Nor does it while pushed blocks wait for their check.
+    pub has_backlog: bool,
     /// How much longer peers get to send a page. It is the time that this host's last check took.
     load_allowance: Time,
     claims: VecDeque<HeightClaim>,
@@ -186,7 +188,7 @@ impl Puller {
     /// Sends a request to each queued peer whose turn has come.
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.active.retain(|pull| pull.again > cx.now);
-        if self.checking_since.is_some() {
+        if self.checking_since.is_some() || self.has_backlog {
             return self.due = None;
         }
         while let Some(at) = self.next_claim(cx)

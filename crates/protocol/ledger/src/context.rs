@@ -18,6 +18,12 @@ impl Context<'_> {
         self.confirmed.sequence(self.chain)
     }
 
+    /// The same number, or 0 if the log has settled every signature of this host's certificates. A peer with as long
+    /// a log, and a certificate of at least this number, lacks nothing that this host has seen confirmed.
+    pub fn unordered_number(&self) -> u64 {
+        if self.confirmed.has_unordered() { self.sequence().number } else { 0 }
+    }
+
     /// Whether this host has a certificate for `signature`, and its log does not have the signature yet. The signature
     /// then reaches the log whatever becomes of this host.
     pub fn is_confirmed(&self, signature: Signature) -> bool {

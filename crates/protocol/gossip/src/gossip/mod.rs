@@ -9,6 +9,7 @@ use cordon_ledger::{Block, Certificate, Context, Digest, Epoch, Height, HostId, 
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::backlog::Backlog;
 use crate::certificates::Certificates;
 use crate::config::{
     FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NARROW_FLOOD, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME,
@@ -34,6 +35,7 @@ pub struct Gossip {
     flood: Flood,
     grafts: Grafts,
     held: Held,
+    backlog: Backlog,
     /// Until when the host need not ask its parent again to hold no blocks.
     hurried_until: Time,
     certificates: Certificates,
@@ -61,6 +63,7 @@ impl Gossip {
             flood: Flood::default(),
             grafts: Grafts::default(),
             held: Held::default(),
+            backlog: Backlog::default(),
             hurried_until: Time::ZERO,
             certificates: Certificates::default(),
             vouchers: Vouchers::new(cx),
@@ -171,6 +174,13 @@ impl Gossip {
                     self.puller.pull(cx, out);
                     return Vec::new();
                 }
+                if self.overlay.parent == Some(from)
+                    && !(asked || more || cx.chain.committee().has(cx.me))
+                    && self.backlog.keep(cx, from, first, &blocks)
+                {
+                    self.puller.has_backlog = true;
+                    return Vec::new();
+                }
                 // Any stranger can get itself asked, so an answer counts for more only if it is of use.
                 let comes_next = first <= height.next() && last > height.0;
                 let known = comes_next || self.is_known(cx, from);
@@ -180,7 +190,15 @@ impl Gossip {
                     self.check_certificate(cx, out);
                     return blocks.split_off((height.next().0 - first.0) as usize);
                 }
-                self.puller.prefetcher.keep(from, first, blocks);
+                match self.backlog.is_empty() {
+                    true => self.puller.prefetcher.keep(from, first, blocks),
+                    // The backlog is full, or this block cannot wait. It comes next once that has been checked.
+                    false => {
+                        self.puller.prefetcher.keep_next(from, first, blocks);
+                        self.check_certificate(cx, out);
+                        out.push(Output::CheckBacklog);
+                    }
+                }
                 self.puller.pull(cx, out);
             }
         }
@@ -214,6 +232,13 @@ impl Gossip {
     /// the result of [`Gossip::on_message`].
     pub fn take_early(&mut self, cx: Context) -> Option<(HostId, Vec<Block>)> {
         if self.puller.checking_since.is_some() { None } else { self.puller.prefetcher.take(cx) }
+    }
+
+    /// The blocks for [`Output::CheckBacklog`], with their sender. The caller treats them in the same way, and then
+    /// calls [`Gossip::resume`].
+    pub fn take_backlog(&mut self, cx: Context) -> Option<(HostId, Vec<Block>)> {
+        self.puller.has_backlog = false;
+        self.backlog.take(cx).filter(|&(from, _)| !self.puller.shuns(cx, from))
     }
 
     /// Asks to begin the slow check of a page of `blocks` that come next. Returns the page unless
@@ -256,9 +281,9 @@ impl Gossip {
             && !self.puller.shuns(cx, from)
     }
 
-    /// Whether a newer certificate waits for the next tick.
+    /// Whether a newer certificate, or that of a block, waits for the next tick.
     pub fn has_unchecked_certificate(&self) -> bool {
-        self.certificates.has_unchecked()
+        self.certificates.has_unchecked() || !self.backlog.is_empty()
     }
 
     fn will_check(&self, cx: Context, from: HostId, certificate: &Certificate) -> bool {
@@ -380,7 +405,7 @@ impl Gossip {
             self.flood.on_height(cx, &self.overlay, peer, height);
         }
         if is_urgent {
-            self.held.release(out);
+            self.held.release(cx, out);
         } else {
             self.held.hold(cx, &self.overlay, (&mut to, &message), out);
         }
@@ -415,7 +440,7 @@ impl Gossip {
     }
 
     /// Passes on a newer certificate that the host has accepted. `from` is its sender, or `None` if
-    /// this host made the certificate itself. It is urgent unless it only follows a voucher that the host has passed on.
+    /// this host made the certificate itself. It is urgent unless it only follows a voucher or a block that the host has passed on.
     pub fn on_certificate(
         &mut self,
         cx: Context,
@@ -433,7 +458,8 @@ impl Gossip {
         let message = Message::Certificate(newest.clone());
         if is_urgent {
             out.push(Output::Send(to, message));
-            self.held.release(out);
+            self.held.forget_certificate();
+            self.held.release(cx, out);
             self.certificates.schedule_flood(cx, &self.overlay);
         } else {
             self.certificates.drop_copies(cx, &self.overlay);
@@ -518,6 +544,10 @@ impl Gossip {
         self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
         self.certificates.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_certificate(cx, out);
+        if !self.backlog.is_empty() {
+            // The blocks may end what the other timers are for.
+            return out.push(Output::CheckBacklog);
+        }
         self.vouchers.on_tick(cx, &self.overlay, &self.grafts, out);
         self.vouchers.progress.widen(cx.now, extra, &self.overlay, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
@@ -546,6 +576,7 @@ impl Gossip {
 
     pub fn next_tick(&self, now: Time) -> Time {
         let others = [
+            (!self.backlog.is_empty()).then_some(Time::ZERO),
             self.certificates.next_tick(),
             self.vouchers.next_tick(),
             self.flood.next_tick(),

@@ -292,7 +292,10 @@ impl Gossip {
             let senders = Vec::from_iter(from.into_iter().chain(senders));
             self.grafts.on_firm_pulse(cx, overlay, (pulse.rank(), &senders), out);
         }
-        self.held.release(out);
+        if pulse.highest().1.number > 0 {
+            self.held.release_certificate(out);
+        }
+        self.held.release(cx, out);
         let sealed = pulse.sealed();
         let hashed = self.pulses.beats.with_preimages(cx, pulse, &mut self.pulses.chains);
         if hashed.is_hashed() {

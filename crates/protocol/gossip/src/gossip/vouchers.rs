@@ -44,6 +44,10 @@ impl Gossip {
         }
         to.sort_by_key(|&peer| cx.chain.committee().has(peer));
         out.push(Output::Send(to, Message::Voucher(voucher)));
+        // A host that has missed a handover can check only the certificate.
+        if !self.grafts.granted(cx.now).is_empty() {
+            self.hurry_parent(cx, out);
+        }
     }
 
     /// Whether this member may check a voucher that `from` has handed back. If that is false, the caller must say so.
@@ -55,7 +59,7 @@ impl Gossip {
         self.vouchers.on_false_hand_back(from);
     }
 
-    /// A detector waits for the certificate that follows a voucher, so the host's parent is not to hold that back.
+    /// A detector or a peer waits for the certificate that follows a voucher, so the host's parent is not to hold that back.
     pub fn hurry_parent(&mut self, cx: Context, out: &mut Vec<Output>) {
         if self.hurried_until <= cx.now && self.overlay.leaves.is_empty() {
             self.hurried_until = cx.now + NO_HOLD_FOR / 2;

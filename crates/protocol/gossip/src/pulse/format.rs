@@ -26,7 +26,7 @@ pub struct Beat<P = Seal> {
     /// The member's reading of the fleet's clock, in milliseconds.
     pub clock: u64,
     pub height: Height,
-    /// The number of its newest certificate of confirmation.
+    /// The number of its newest certificate of confirmation, or 0 if its log has all that its certificates do.
     pub number: u64,
     /// The member has all that 2f+1 members had this many slots before. It grows while the member is cut off.
     /// The value 254 says that the member is *in doubt*: it has sealed a list that may have become a certificate
@@ -39,7 +39,7 @@ pub struct Beat<P = Seal> {
 impl Beat {
     /// Seals this host's progress with its term key.
     pub fn new(cx: Context, key: &SecretKey, clock: u64, lag: u8) -> Self {
-        let (height, number) = (cx.chain.height(), cx.sequence().number);
+        let (height, number) = (cx.chain.height(), cx.unordered_number());
         let unsealed = Self { clock, height, number, lag, seal: Seal::default() };
         let statement = unsealed.statement(cx.chain.committee().epoch());
         Self { seal: key.seal(cx.chain.fleet().id(), &statement), ..unsealed }

@@ -22,8 +22,9 @@ use crate::config::{CHAIN_LEVELS, CHAIN_SLOTS, PREIMAGE_LAG, SLOT_MS};
 pub struct ChainEnds {
     /// The slot for which the preimages of the ends stand.
     pub first_slot: u64,
-    /// The progress of level 0. Each odd level has one more certificate, and each even level one more block.
+    /// The height of levels 0 and 1. Each further pair of levels has one more block.
     pub height: Height,
+    /// The last certificate that this height has overtaken. An even level names no certificate, and each odd level one more.
     pub number: u64,
     pub ends: [Preimage; CHAIN_LEVELS],
     pub seal: Seal,
@@ -38,13 +39,13 @@ impl ChainEnds {
     /// The level whose chain has a preimage for all that `beat` says.
     fn level_of<P>(&self, beat: &Beat<P>) -> Option<usize> {
         let blocks = beat.height.0.checked_sub(self.height.0)?;
-        let unordered = beat.number.checked_sub(self.number)?.checked_sub(blocks)?;
-        let fits = unordered <= 1
+        let is_unordered = beat.number > 0;
+        let fits = (!is_unordered || self.number.checked_add(blocks) == Some(beat.number - 1))
             && blocks < CHAIN_LEVELS as u64 / 2
             && beat.slot().checked_sub(self.first_slot)? < CHAIN_SLOTS
             && beat.clock.is_multiple_of(SLOT_MS)
             && beat.lag == PREIMAGE_LAG;
-        fits.then(|| (2 * blocks + unordered) as usize)
+        fits.then(|| 2 * blocks as usize + usize::from(is_unordered))
     }
 
     /// Whether the preimage in `beat` hashes to the end of its chain.
@@ -104,7 +105,8 @@ impl OwnChains {
 
     fn seal(&self, cx: Context, key: &SecretKey, first: &Beat) -> ChainEnds {
         let (epoch, first_slot) = (cx.sequence().epoch, first.slot());
-        let (height, number, ends, seal) = (first.height, first.number, <_>::default(), first.seal);
+        let number = cx.sequence().number - u64::from(first.number > 0);
+        let (height, ends, seal) = (first.height, <_>::default(), first.seal);
         let mut chains = ChainEnds { first_slot, height, number, ends, seal };
         chains.ends = std::array::from_fn(|level| self.value(epoch, &chains, level, first_slot));
         chains.seal = key.seal(cx.chain.fleet().id(), &chains.statement(epoch));

@@ -74,7 +74,7 @@ fn a_certificate_is_flooded_narrowly_where_the_tree_works() {
 }
 
 #[test]
-fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_and_one_of_its_certificate_and_block()
+fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_one_of_its_block_and_no_certificate()
  {
     let mut world = World::start(&genesis(1200, HOUR), |_| true);
     world.outbreak(&input(1, 1, 100));
@@ -85,7 +85,7 @@ fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_and_one_of_its_c
     assert!(world.hosts.keys().all(|&host| world.enforces(host, 2)));
     let mut received = Vec::from_iter(world.ordinary().iter().map(|it| world.received[it]));
     received.sort_unstable();
-    assert_eq!(received[received.len() / 2], 4 + 4, "four of them are pulses");
+    assert_eq!(received[received.len() / 2], 4 + 3, "four of them are pulses");
 }
 
 /// No graft has warned the hosts, and the next pulse would come too late.

@@ -49,6 +49,11 @@ impl ConfirmedSignatures {
         basis.is_some_and(|basis| !log_supersedes(chain, signature, basis.height))
     }
 
+    /// Whether any certificate has a signature that the log has not settled.
+    pub fn has_unordered(&self) -> bool {
+        !self.unordered.is_empty()
+    }
+
     /// The voucher on which the host enforces `signature`, if it has neither a certificate nor a block for that.
     pub fn voucher(&self, chain: &Chain, signature: Signature) -> Option<&Voucher> {
         self.vouched.get(&signature).map(|it| &it.0).filter(|it| it.stands(chain))
