@@ -16,10 +16,10 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from itertools import cycle, pairwise
+from contextlib import suppress
+from itertools import cycle
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2]))
@@ -147,25 +147,24 @@ def busy_seconds() -> float:
     return sum(int(ticks) for it in ours for ticks in it[1:4]) / os.sysconf("SC_CLK_TCK")
 
 
-@contextmanager
-def neighbours() -> Iterator[Callable[[int], list[int]]]:
-    """Fills each core with a busy loop, outside the agents' scheduling groups. Yields a way to go on measuring them."""
+def beside(work: Callable[[], None]) -> list[int]:
+    """Fills each core with a loop in a scheduling group of its own. Returns their share before and during `work`."""
     commands = [["taskset", "-c", str(it), "yes"] for it in os.sched_getaffinity(0)]
     loops = [subprocess.Popen(it, stdout=-3, start_new_session=True) for it in commands]
 
-    def read() -> tuple[float, float]:
-        ran_ns = sum(int(Path(f"/proc/{it.pid}/schedstat").read_text().split()[0]) for it in loops)
-        return ran_ns / 1e9 / len(loops), time.monotonic()
+    def share() -> int:
+        def ran_ns() -> int:
+            return sum(int(Path(f"/proc/{it.pid}/schedstat").read_text().split()[0]) for it in loops)
 
-    def kept(windows: int) -> list[int]:
-        for _ in range(windows):
-            time.sleep(max(0, readings[-1][1] + 3 - time.monotonic()))
-            readings.append(read())
-        return [round(100 * (b[0] - a[0]) / (b[1] - a[1])) for a, b in pairwise(readings)][-windows:]
+        before, began = ran_ns(), time.monotonic_ns()
+        time.sleep(3)
+        return round(100 * (ran_ns() - before) / len(loops) / (time.monotonic_ns() - began))
 
-    readings = [read()]
     try:
-        yield kept
+        shares, done = [share()], ThreadPoolExecutor(1).submit(work)
+        while not done.done():
+            shares.append(share())
+        return [*shares, share(), share()]
     finally:
         for loop in loops:
             loop.kill()
@@ -216,14 +215,15 @@ def measure(own: list[list[Path]], others: list[Path], apis: list[str]) -> None:
         used = busy_seconds()
         took = outbreak(apis, ports, LONG_VALUE)
         print(f"twenty outbreaks at once, on {len(hosts)} hosts: {took}, in {busy_seconds() - used:.1f} s of the cores")
-    with neighbours() as kept:
-        print("neighbours keep, in % for each 3 s: at rest", kept(1), end="; ")
+
+    def restart() -> None:
         os.kill(member["pid"], 15)
         within(60, lambda: not Path(member["api"]).exists(), 0.01)
-        children.append(restarted := subprocess.Popen(member["command"], stdout=-3, stderr=-3, start_new_session=True))
-        print("from a member's stop and start", kept(3))
-    restarted.terminate()
-    restarted.wait()
+        children.append(subprocess.Popen(member["command"], stdout=-3, stderr=-3))
+
+    print("neighbours keep this % of the cores in each 3 s, before and during a restart:", *beside(restart))
+    children[-1].terminate()
+    children[-1].wait()
     for _ in range(3):
         began = time.monotonic()
         children.append(restarted := subprocess.Popen(member["command"], stdout=-3, stderr=-3))

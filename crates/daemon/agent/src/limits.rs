@@ -460,6 +460,9 @@ pub const SLOW_START_UP: Duration = Duration::from_millis(200);
 pub const WARMING_SHARE: f64 = 0.05;
 pub const WARMING_REST_MAX: Duration = Duration::from_secs(10);
 
+/// An agent that is told to stop goes on working for at most this long, while it ends its sandboxes within that share.
+pub const WIND_DOWN_MAX: Duration = Duration::from_secs(20);
+
 /// A machine with this many cores starts two sandboxes at a time in the background, and a smaller one starts one.
 pub const CORES_FOR_TWO_WARMERS: usize = 16;
 

@@ -350,6 +350,14 @@ fn stop_on_signal(runtime: &Runtime, agent: &Arc<Agent>) -> io::Result<()> {
         let (mut signal, agent) = (signal(kind)?, agent.clone());
         runtime.spawn(async move {
             signal.recv().await;
+            let (surplus, shared) = (agent.warming.wind_down(agent.programs.all()), agent.clone());
+            if !surplus.is_empty() {
+                let stopping = agent.workers.run(move || shared.warming.stop_gently(&surplus));
+                tokio::select! {
+                    _ = tokio::time::timeout(crate::limits::WIND_DOWN_MAX, stopping) => {}
+                    _ = signal.recv() => {}
+                }
+            }
             agent.post(EngineEvent::Stop);
         });
     }

@@ -476,6 +476,11 @@ mod tests {
         let is_warm =
             |it: &Program| it.native().unwrap().kept().level == Some(cordon_replay::Keep::Fork);
         assert!(all.iter().all(|it| is_warm(&it.1)) && warming.next_chore(&all).is_none());
+
+        let cramped = Warming::new(&Config { sandbox_memory_mb: Some(0), ..Config::default() });
+        assert_eq!([&warming, &cramped].map(|it| it.wind_down(programs.all()).len()), [0, 3]);
+        all[0].1.native().unwrap().stop();
+        assert!(warming.next_chore(&all).is_none(), "an agent that is stopping starts nothing");
     }
 
     #[test]

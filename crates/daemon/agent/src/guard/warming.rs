@@ -52,6 +52,7 @@ struct State {
     /// The module that was last scrubbed, and when.
     scrubbed: (Option<Digest>, Instant),
     turns: Turns,
+    is_winding_down: bool,
 }
 
 /// Whoever gets one must [`Warming::run`] it.
@@ -99,6 +100,7 @@ impl Warming {
                 failed,
                 scrubbed,
                 turns: turns.unwrap_or_default(),
+                is_winding_down: false,
             }),
             awaits_turn: false.into(),
         }
@@ -121,6 +123,9 @@ impl Warming {
     /// The next thing to do about the `loaded` programs, which are in order, unless enough is being done already.
     pub fn next_chore(&self, loaded: &[(Digest, Arc<Program>)]) -> Option<Chore> {
         let state = &mut *lock_mutex(&self.state);
+        if state.is_winding_down || state.busy.len() > warmers(self.cores) {
+            return None;
+        }
         let (duties, now) = (&state.duties, Instant::now());
         state.failed.retain(|_, at| now < *at + SANDBOX_TRIAL_PAUSE_MAX);
         let loaded = Vec::from_iter(loaded.iter().filter_map(|it| Some((it, it.1.native()?))));
@@ -196,6 +201,35 @@ impl Warming {
         state.busy.remove(&chore.module);
         state.failed.extend(outcome.is_err().then(|| (chore.module, Instant::now())));
         outcome
+    }
+
+    /// Ends all chores, and returns the programs that an agent should [stop](Self::stop_gently) before it exits.
+    ///
+    /// The kernel takes seconds to free a member's sandboxes, on every core at once, and at the agent's weight. What an
+    /// ordinary host may keep is too little to matter, and a detector's are needed until the end.
+    pub fn wind_down(&self, loaded: Vec<(Digest, Arc<Program>)>) -> Vec<Arc<Program>> {
+        let state = &mut *lock_mutex(&self.state);
+        state.is_winding_down = true;
+        let mut bytes = 0;
+        let is_surplus = |program: &Arc<Program>| {
+            let kept = program.native().map(Sandbox::kept).filter(|it| it.is_running);
+            let Some(cost) = kept.and_then(|it| it.cost) else { return false };
+            bytes += cost.bytes;
+            bytes > self.budgets[0].bytes && !state.duties.detected.contains(program.name())
+        };
+        loaded.into_iter().map(|it| it.1).filter(is_surplus).collect()
+    }
+
+    /// Stops the `programs` within the chores' share of the cores, for as long as the machine is busy.
+    pub fn stop_gently(&self, programs: &[Arc<Program>]) {
+        for sandbox in programs.iter().filter_map(|it| it.native()) {
+            if runnable_threads() <= self.cores {
+                return;
+            }
+            let began = Instant::now();
+            sandbox.stop();
+            std::thread::sleep(rest_after(began.elapsed(), self.cores, runnable_threads()));
+        }
     }
 }
 
