@@ -325,6 +325,7 @@ impl Gossip {
             self.certificates.ask_if_newer(cx, peer, sequence, out);
             if sequence.epoch > cx.chain.committee().epoch() && is_long(cx, height) {
                 self.grafts.on_left_behind(cx.now, &self.overlay, out);
+                self.hurry_parent(cx, out);
             }
         }
         if height > cx.chain.height() {

@@ -59,7 +59,7 @@ impl Gossip {
         self.vouchers.on_false_hand_back(from);
     }
 
-    /// A detector or a peer waits for the certificate that follows a voucher, so the host's parent is not to hold that back.
+    /// A detector, or a host that has missed a handover, needs the certificate that follows a voucher. So the host's parent is not to hold that back.
     pub fn hurry_parent(&mut self, cx: Context, out: &mut Vec<Output>) {
         if self.hurried_until <= cx.now && self.overlay.leaves.is_empty() {
             self.hurried_until = cx.now + NO_HOLD_FOR / 2;

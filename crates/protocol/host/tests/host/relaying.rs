@@ -73,19 +73,25 @@ fn a_certificate_is_flooded_narrowly_where_the_tree_works() {
     assert!(world.certificates_sent <= 9 * 2000, "{}", world.certificates_sent);
 }
 
+/// The bugs fall on five phases of the pulse, and the certificate comes only if a beat falls between it and its block.
 #[test]
-fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_one_of_its_block_and_no_certificate()
- {
+fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_one_block_and_often_no_certificate()
+{
     let mut world = World::start(&genesis(1200, HOUR), |_| true);
     world.outbreak(&input(1, 1, 100));
-    world.run(ms(35_000));
-    world.received.clear();
-    world.detect(world.ordinary()[0], input(2, 1, 100));
-    world.run(ms(2000));
-    assert!(world.hosts.keys().all(|&host| world.enforces(host, 2)));
-    let mut received = Vec::from_iter(world.ordinary().iter().map(|it| world.received[it]));
-    received.sort_unstable();
-    assert_eq!(received[received.len() / 2], 4 + 3, "four of them are pulses");
+    world.run(ms(3000));
+    let mut medians = [2, 3, 4, 5, 6].map(|bug| {
+        world.run(ms(100));
+        world.received.clear();
+        world.detect(world.ordinary()[0], input(bug, 1, 100));
+        world.run(ms(2000));
+        assert!(world.hosts.keys().all(|&host| world.enforces(host, bug)));
+        let mut received = Vec::from_iter(world.ordinary().iter().map(|it| world.received[it]));
+        received.sort_unstable();
+        received[received.len() / 2] - 4
+    });
+    medians.sort_unstable();
+    assert!(medians[..2] == [3, 3] && medians[4] <= 4, "{medians:?}, besides four pulses");
 }
 
 /// No graft has warned the hosts, and the next pulse would come too late.
