@@ -58,11 +58,13 @@ void cordon_contain_enable(bool enabled) {
     __atomic_store_n(&cordon_contain_enabled, enabled, __ATOMIC_SEQ_CST);
 }
 
-void cordon_end_worker(const struct cordon_fault *fault) {
+void cordon_end_worker(const struct cordon_fault *fault) { cordon_end_worker_with(fault, false); }
+
+void cordon_end_worker_with(const struct cordon_fault *fault, bool retires) {
     static const char message[] = "cordon: stopped a memory fault that could not be contained, so this process ends\n";
     cordon_note_containment(fault, CORDON_WORKER_ENDED);
     if (!is_connection(cordon_descriptor(STDERR_FILENO))) syscall(SYS_write, STDERR_FILENO, message, sizeof message - 1);
-    _exit(WORKER_ENDED_STATUS);
+    _exit(retires ? 0 : WORKER_ENDED_STATUS);
 }
 
 /* A loop that has answered its client may have gone on to other work. The next reply will show whose that is. */

@@ -6,6 +6,7 @@
 #include <pthread.h>
 #include <sys/single_threaded.h>
 
+#include "../judge/judge.h"
 #include "../record/descriptors.h"
 #include "undo.h"
 
@@ -36,10 +37,15 @@ static int only_client(bool *has_listener) {
 }
 
 void cordon_try_ending_worker(const struct cordon_fault *fault) {
-    const int client = ending == AT_ONCE ? only_client(&(bool){false}) : -1;
+    bool has_listener;
+    const int client = ending == AT_ONCE ? only_client(&has_listener) : -1;
     if (client < 0) return;
     cordon_drop(client, cordon_serving.recorded_ns);
-    cordon_end_worker(fault);
+    /* A master may pause a whole pool whose worker fails, as Postfix's does for a minute. Such a worker takes many jobs, so its
+     * status speaks for none. Any other's may tell its parent that the job is done, or a supervisor not to restart it. */
+    const bool is_child = first_own_connection || (cordon_mailbox && cordon_mailbox->starter != (uint32_t)getpid());
+    const bool is_dedicated = cordon_descriptor(client)->connection < first_own_connection;
+    cordon_end_worker_with(fault, is_child && has_listener && !is_dedicated);
 }
 
 void cordon_stop_dedicated_worker(void) {

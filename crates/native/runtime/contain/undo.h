@@ -257,6 +257,8 @@ void cordon_undo_print(FILE *stream);
 /* ---- contain.c */
 
 _Noreturn void cordon_end_worker(const struct cordon_fault *fault);
+/* One that `retires` has the status 0. */
+_Noreturn void cordon_end_worker_with(const struct cordon_fault *fault, bool retires);
 
 /* ---- batch.c */
 

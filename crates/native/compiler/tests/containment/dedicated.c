@@ -55,6 +55,12 @@ SCENE(a_worker_ends_though_it_last_read_from_a_back_end) {
     EXPECT(outcome(ask_and_overrun, back_end, false) == ENDED);
 }
 
+SCENE(a_pools_worker_ends_as_if_it_had_retired) {
+    int status;
+    if (!fork()) read_request(client("attack")), commit(), overrun(), _exit(SAVED);
+    EXPECT(wait(&status) > 0 && WIFEXITED(status) && !WEXITSTATUS(status));
+}
+
 SCENE(a_worker_with_another_client_goes_on) {
     struct sockaddr_storage address;
     socklen_t bytes;
