@@ -18,7 +18,7 @@ PACKAGES = ["postgresql-15"]
 PROTECTED_TOOLS = ["bison", "flex", "libssl-dev"]
 PROTECTED_BUILD = """
 # A backend that gets SIGTERM aborts its transaction, so an attack that cannot be undone commits nothing.
-case $CC in *-fsanitize=*) ;; *) CC="$CC -fcordon-end-workers" ;; esac
+case $CC in clang*) ;; *) CC="$CC -fcordon-end-workers" ;; esac
 ./configure --prefix=/usr/local/pgsql --with-openssl --without-readline --without-zlib CFLAGS=-O2
 make -j$JOBS -C src/backend generated-headers
 for part in port common backend; do make -j$JOBS -C src/$part; done

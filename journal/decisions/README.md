@@ -104,7 +104,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
 - [A crash on any host is a warning](crashes-as-warnings.md): how a dormant server reports its call stack, and which crashed servers detect.
-- [Aborts, and crashes in libraries](aborts-and-library-crashes.md): two kinds of fault that are options, and the rules that spare a database's abort.
+- [Aborts, and crashes in libraries](aborts-and-library-crashes.md): two more kinds of fault, and the rules that spare a database's abort.
 - [Why stopped requests ran on](requests-that-run-on.md): five causes in OpenSSL and nginx, the general rules that were unsafe, and null pointers in a teardown.
 - [Four more kinds of fault](new-kinds-of-fault.md): free lists, a library's overrun, the next field and unwritten bytes, and what they found in real servers.
 - [The runtime's floors](runtime-floors.md): seven folders whose calls go one way, and who owns each part of the state.

@@ -1,6 +1,6 @@
-# Failed assertions and crashes in libraries are options
+# Failed assertions and crashes in libraries
 
-`-fcordon-aborts` makes a failed assertion a fault, which is signed and undone. `-fcordon-library-crashes` names a crash in an unchecked library after the call that led to it. Both are off by default.
+A failed assertion is a fault, which is signed and undone. A crash in an unchecked library is named after the call that led to it. Both are on by default, and `-fcordon-no-aborts` turns the first off.
 
 ## The problem
 
@@ -12,7 +12,7 @@ A database aborts after a failed sync, or on finding damage, to save its data. S
 
 | Rule | Holds at |
 |---|---|
-| An abort is no fault if `errno` shows a call that has failed since the last input. A successful read clears `errno` for that, in such a program only | Detectors, members and armed servers, since the check is in the program |
+| An abort is no fault if `errno` shows a call that has failed since the last input. A successful read clears `errno` for that, while the program is armed | Detectors, members and armed servers, since the check is in the program |
 | An abort counts as a crash in the sandbox, so it is doubted if a missing file or variable could be its cause | Members |
 | It is only ever undone back to a read. Any write, sync or unchecked call has made that impossible. It goes ahead too if the request has looked at a file, or the process has shared memory | Armed servers |
 
@@ -37,8 +37,8 @@ Checked code notes each call that may leave it, and a crash outside checked code
 
 Dormant code is unchanged, but for one test of a flag at each read and wait.
 
-## Why they are off
+## Why they are on
 
-A new kind is to be on by default only if the six examples' own test suites, and the ordinary sessions of the thirty tried servers, get no signature from it. [Most of that has since been run](new-kinds-of-fault.md#why-the-five-options-are-still-off). With both options, the trials of memcached and dnsmasq passed, and none of their 400 legitimate inputs was blocked. The new class of bug is also unknown to hosts of 0.3.0.
+A new kind is to be on by default only if the six examples' own test suites, and the ordinary sessions of the thirty tried servers, get no signature from it. [Both met that](new-kinds-of-fault.md#why-the-five-kinds-are-on-by-default). With both, the trials of memcached and dnsmasq passed, and none of their 400 legitimate inputs was blocked.
 
 **Test.** `testing/known-bugs/run public-32`.

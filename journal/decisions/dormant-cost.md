@@ -39,6 +39,23 @@ Quiet copies make programs larger still.
 | 694dc24a | 13.0 | 9.0 | | 12.1 | 6.6 |
 | With quiet copies | 15.7 | 11.3 | 14.3 | 15.5 | 7.8 |
 
+## Links
+
+Each copy's call of another file's function had two versions, with a test of two flags between them, and each checked one would have needed about 85 more bytes to note a library's crash or overrun. Now it is one call, of a stub that the ELF file shares. A resumed copy also gets its first five values in registers, and not through a buffer.
+
+| Build | Two files of nginx | All of nginx, stripped |
+|---|---|---|
+| 10f9e236 | 1,288 kB | 14.1 MB, 15.7 times |
+| ... with `-fcordon-few-resumes` | 1,237 kB | |
+| ... with the five new kinds of fault | 1,505 kB | |
+| Those kinds, links, and values in registers | 1,195 kB | 13.3 MB, 14.8 times |
+
+Dormant functions have no links, so their change shows the registers by themselves: from 1.11 to 0.95 MB.
+
+A first version made the frame of a deep recursion 16 bytes larger, and the corpus of correct programs failed. With fewer blocks in the function, the back end kept the frame's address in a register. It is now worked out afresh.
+
+`-fcordon-few-resumes` is deleted, and is in the history at 10f9e236. Quiet copies need the resumed ones anyway, so it no longer saved a third of the program, and it still left a first attack unchecked.
+
 ## Why resume points stay
 
 We expected to keep them only in functions that wait for input. But a file does not show that `read_line` in another file waits, and its caller then handles the first attack after arming unchecked. The case `event_loop` in `bugs.c` shows that with the option. We considered these, and built none:

@@ -1,6 +1,6 @@
 # Four more kinds of fault
 
-Cordon can now check a pool that frees single blocks, a library's write past its caller's block, a copy into the next field, and unwritten bytes in a reply. The first needs lines in `service.toml`, and the others are options of `cordon cc`. Members reproduce each by the ordinary replay.
+Cordon can now check a pool that frees single blocks, a library's write past its caller's block, a copy into the next field, and unwritten bytes in a reply. The first needs lines in `service.toml`, and the others are on by default. Members reproduce each by the ordinary replay.
 
 ## The problem
 
@@ -38,7 +38,8 @@ A detector copies the padding of each block that an unchecked call is given, and
 - **The write has happened.** If it ended inside the padding, the request runs on and its client is dropped. Otherwise the heap is damaged, and the worker ends without asking the hook.
 - **The padding holds no pattern,** since [a short read must find zeros](short-reads.md). So a write of zeros is unseen, and an attacker who chooses every byte can step over the padding. This catches a miscounted text, and is no barrier.
 
-The calls that note a library's crash used to run in all checked code. Both options now make them only on a detector, or at a signed call.
+The calls that note a library's crash used to run in all checked code. They are now made only on a detector, or at a signed call, and mostly by [the callee's link](dormant-cost.md#links).
+A call in tail position was a jump, so nothing looked at the padding afterwards. A test of links found that. It is now an ordinary call if the callee is unchecked.
 
 ## The next field
 
@@ -63,11 +64,11 @@ The signature names the allocation, and makes its blocks start as zeros. It drop
 
 **Not covered:** a buffer that the server reuses by itself, the stack, and bytes that are encoded or compressed before they are sent.
 
-## Why the five options are still off
+## Why the five kinds are on by default
 
-A kind may be on by default only if the six examples' own test suites, and the ordinary sessions of [the thirty tried servers](../runs/twenty-servers.md), get no signature from it. **Two of those suites have not been run,** for want of processor time.
+A kind may be on by default only if the six examples' own test suites, and the ordinary sessions of [the thirty tried servers](../runs/twenty-servers.md), get no signature from it. Each kind was an option until the last two suites had run.
 
-Each program below is Debian's unchanged source, compiled with these three options, `-fcordon-aborts` and `-fcordon-library-crashes`. It ran with every check armed, and each fault was noted in place of being judged. A toy with the three new bugs showed that they are noted.
+Each program below is Debian's unchanged source, compiled with these three kinds, aborts and crashes in libraries. It ran with every check armed, and each fault was noted in place of being judged. A toy with the three new bugs showed that they are noted.
 
 | What ran | Faults of the five kinds |
 |---|---|
@@ -75,15 +76,26 @@ Each program below is Debian's unchanged source, compiled with these three optio
 | memcached's `testapp` and `t/`: 82 files, which passed or were skipped | One abort at start-up, in `restart_check`, on a damaged file. No client's input causes it |
 | Redis's `runtest`, without the slow tests: 2,817 passed and 6 failed | None. `DEBUG SEGFAULT` and the crash report's test of memory trip older kinds |
 | PostgreSQL's regression tests, as above | None |
-| OpenSSL's and gearmand's suites | **Not run** |
+| OpenSSL's `make test`: 3,422 tests in 5,515 armed programs, which all passed | One abort, in `aborttest`, which only aborts |
+| gearmand's `make check`: 35 programs, of which 26 passed, 7 skipped themselves and 2 failed as expected | None. The client library's teardown in `t/worker` has seven uses of a freed packet, which is an older kind. We did not ask AddressSanitizer about those |
 | nginx and dnsmasq, whose sources have no suite | nginx and OpenSSL went through `examples/run contain` with the options, and lost no legitimate request |
 
 Four of Redis's failures are those that [seem to be written for a later Redis](containment.md#the-examples). The other two are in replication, and we did not trace them.
 The sessions are ours, since the tester's were not kept. They use few of each server's features.
 
-**Cost.** Dormant code is the same to the byte with all five options, in two files of Redis that we compared. Checked code grew by 21 and 34% there. We did not time an armed server.
+All of these ran with the options of 10f9e236, before calls went through links. A suite sends few replies to a client that Cordon knows as one, so it mostly shows that the filler breaks nothing.
 
-**If those suites pass,** the two options for libraries and the one for fields can be turned on, since 0.3.0 can read their signatures. The other two must also wait until no fleet has 0.3.0.
+**Cost.** Dormant code is the same to the byte with all five, in two files of Redis that we compared. Checked code grew by 21 and 34% there, and [links](dormant-cost.md#links) win that back.
+
+**0.3.0 cannot read two of the classes.** Its documented upgrade compiles no server until every host has the new version, so it never meets them.
+
+| Option | Now |
+|---|---|
+| The two for libraries, and the one for fields | Deleted. A deliberate copy is tolerated through `benign/`, like any other fault |
+| Aborts, and unwritten bytes | Each can be turned off, for assertions that guard memory against damage, and for a program that counts on zeros |
+| `-fcordon-end-workers` | Still off. No suite stood in its way: [it can leave a request half done](requests-that-run-on.md#ending-a-dedicated-worker), and only a server's owner knows whether it will |
+
+A harness gets none of the five, as before. Its signature makes a proxy refuse requests, and no suite has shown that to be safe.
 
 ## Tests
 

@@ -25,11 +25,4 @@ struct Copies {
 };
 using AllCopies = llvm::MapVector<llvm::Function *, Copies>;
 
-// Gives the copies names by which other files' copies can call them.
-constexpr const char *ExportedSuffix = ".cordon.entry";
-void exportCopies(const Copies &copies, llvm::Function &original);
-
-// Makes a copy call other copies of its own kind directly, and not by way of their dormant functions.
-void callCopies(llvm::Function &copy, const AllCopies &all, bool isQuiet);
-
 } // namespace cordon

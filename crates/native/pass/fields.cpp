@@ -2,6 +2,7 @@
 
 #include "llvm/IR/IntrinsicInst.h"
 
+#include "harness.h"
 #include "library.h"
 
 using namespace llvm;
@@ -49,7 +50,7 @@ ArrayType *fieldAt(Value *address) {
 } // namespace
 
 void noteField(CallBase &call) {
-    ArrayType *array = getenv("CORDON_FIELDS") && hasOpenLength(call) ? fieldAt(call.getArgOperand(0)) : nullptr;
+    ArrayType *array = !isHarness() && hasOpenLength(call) ? fieldAt(call.getArgOperand(0)) : nullptr;
     if (!array) return;
     Constant *bytes = IRBuilder<>(&call).getInt64(call.getDataLayout().getTypeAllocSize(array));
     call.setMetadata(FieldBytes, MDNode::get(call.getContext(), ConstantAsMetadata::get(bytes)));

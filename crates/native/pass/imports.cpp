@@ -14,8 +14,7 @@ bool isTest(const Use &use) {
     auto *call = dyn_cast<CallBase>(use.getUser());
     if (!call) return isa<PtrToIntInst>(use.getUser());
     const StringRef name = call->getCalledOperand()->getName();
-    return call->isArgOperand(&use) && is_contained({"cordon_check_link", "cordon_check_writing_link", "cordon_undo_call",
-                                                     "cordon_undo_pause_for", "cordon_undo_unpause_for"}, name);
+    return call->isArgOperand(&use) && is_contained({"cordon_undo_call", "cordon_undo_pause_for", "cordon_undo_unpause_for"}, name);
 }
 
 // The place that a call jumps to: the function itself, or its entry in the table of procedures.
@@ -28,12 +27,16 @@ Value *stubOf(Function &callee, IRBuilder<> &builder, Comdat *group) {
     return builder.CreatePtrAdd(distance, builder.CreateLoad(word, distance));
 }
 
+} // namespace
+
 // Every unit that calls the function has the same variable and constructor, of which the linker keeps one.
 GlobalVariable *addressOf(Function &callee) {
     Module &module = *callee.getParent();
+    const std::string own = ("cordon_callee." + callee.getName()).str();
+    if (GlobalVariable *known = module.getNamedGlobal(own)) return known;
     IRBuilder<> builder(module.getContext());
     auto *address = new GlobalVariable(module, callee.getType(), false, GlobalValue::WeakAnyLinkage,
-                                       Constant::getNullValue(callee.getType()), "cordon_callee." + callee.getName());
+                                       Constant::getNullValue(callee.getType()), own);
     Comdat *group = module.getOrInsertComdat(address->getName());
     address->setVisibility(GlobalValue::HiddenVisibility);
     address->setComdat(group);
@@ -51,8 +54,6 @@ GlobalVariable *addressOf(Function &callee) {
     return address;
 }
 
-} // namespace
-
 SmallVector<Function *> findImports(Module &module) {
     SmallVector<Function *> imports;
     if (!Runtime(module).mayBeAbsent()) return imports;
@@ -67,11 +68,8 @@ SmallVector<Function *> findImports(Module &module) {
 void keepLazy(ArrayRef<Function *> imports) {
     for (Function *callee : imports) {
         convertUsersOfConstantsToInstructions({callee});
-        GlobalVariable *address = nullptr;
         for (Use *use : to_vector(make_pointer_range(callee->uses()))) {
-            if (!isTest(*use)) continue;
-            if (!address) address = addressOf(*callee);
-            use->set(IRBuilder<>(cast<Instruction>(use->getUser())).CreateLoad(callee->getType(), address));
+            if (isTest(*use)) use->set(IRBuilder<>(cast<Instruction>(use->getUser())).CreateLoad(callee->getType(), addressOf(*callee)));
         }
     }
 }

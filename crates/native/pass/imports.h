@@ -9,7 +9,10 @@ namespace cordon {
 // The functions of other files that a unit for a library only calls.
 llvm::SmallVector<llvm::Function *> findImports(llvm::Module &module);
 
-// Makes the pass's tests of their addresses use variables, which a constructor fills without binding anything.
+// The variable with such a function's address, which a constructor fills without binding anything.
+llvm::GlobalVariable *addressOf(llvm::Function &callee);
+
+// Makes the pass's tests of their addresses use those variables.
 void keepLazy(llvm::ArrayRef<llvm::Function *> imports);
 
 } // namespace cordon

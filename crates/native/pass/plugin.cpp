@@ -23,6 +23,7 @@
 #include "imports.h"
 #include "indirect.h"
 #include "library.h"
+#include "links.h"
 #include "origins.h"
 #include "resume.h"
 #include "room.h"
@@ -79,10 +80,10 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
 
 class Instrumenter {
 public:
-    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module), gates(module, unit), indirectCalls(module) {}
+    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module), gates(module, unit),
+          imports(findImports(module)), indirectCalls(module) {}
 
     void run() {
-        const SmallVector<Function *> imports = findImports(module);
         SmallVector<Function *> functions;
         for (Function &function : module) {
             function.removeFnAttr(Attribute::SanitizeAddress);
@@ -105,7 +106,7 @@ public:
         for (Function *function : functions) instrument(*function);
         gates.emit();
         for (const Copies &each : make_second_range(copies)) {
-            if (each.quiet != each.checked) callCopies(*each.quiet, copies, /*isQuiet=*/true);
+            if (each.quiet != each.checked) callCopies(*each.quiet, copies, imports, /*isQuiet=*/true);
         }
         undo::instrument(module, cloned);
         mentionReplacedCallees();
@@ -219,8 +220,7 @@ private:
     // original's variables, if they are padded.
     Variables addLaterCopies(Function &original, Constant *gate) {
         const bool livesLong = waits->livesLong(original);
-        // `-fcordon-few-resumes` is described in compiler/src/switches.rs.
-        const Points ownPoints = livesLong || !getenv("CORDON_FEW_RESUMES") ? findResumePoints(original, *waits) : Points();
+        const Points ownPoints = findResumePoints(original, *waits);
         for (Instruction *point : ownPoints) cloned.back().resumePoints.push_back(cast<CallBase>(point));
         Variables ownFrame, quietFrame;
         if (!wantsQuietCopy(original)) {
@@ -277,13 +277,14 @@ private:
         if (followsUnknowns) followUnknowns(copy, frame, globals);
         Checker(copy, frame, globals, names.sites, unit).run();
         // The checks tell from a function's calls what its reads are for, so this must come later.
-        callCopies(copy, copies, /*isQuiet=*/false);
+        callCopies(copy, copies, imports, /*isQuiet=*/false);
     }
 
     Module &module;
     Names &names;
     Unit unit;
     Gates gates;
+    const SmallVector<Function *> imports;
     std::unique_ptr<Waits> waits;
     IndirectCalls indirectCalls;
     Variables globals;

@@ -1,4 +1,4 @@
-// The values that are live at a point go to the copy through a thread-local buffer, and the original's variables
+// The values that are live at a point go to the copy as its arguments, or else through a thread-local buffer. The original's variables
 // stay where they are. A dormant function therefore pays one comparison for each point, and keeps its registers.
 // A function that needs more than that buffer has one in its own frame.
 #include "resume.h"
@@ -174,7 +174,10 @@ public:
         for (Instruction &instruction : instructions(original)) {
             if (!frame.contains(&instruction) && !noteIfFixed(&instruction)) noteWhereLive(instruction, instruction.getParent());
         }
-        for (auto &point : points) bufferBytes = std::max(bufferBytes, bytesFor(point.second));
+        for (auto &[block, values] : points) {
+            for (Value *value : std::exchange(values, {})) (words[block].size() < wordCount && isWord(*value) ? words[block] : values).push_back(value);
+            bufferBytes = std::max(bufferBytes, bytesFor(values));
+        }
         Resumed resumed = copy();
         for (auto [point, test] : zip(given, divert(*resumed.function))) resumed.tests.emplace_back(point, test);
         return resumed;
@@ -206,6 +209,11 @@ private:
         }
     }
 
+    static bool isWord(const Value &value) {
+        const Type *type = value.getType();
+        return type->isPointerTy() ? !type->getPointerAddressSpace() : type->isIntegerTy() && type->getIntegerBitWidth() <= 64;
+    }
+
     // The buffer holds the variables' addresses, and then the point's own values.
     uint64_t bytesFor(ArrayRef<Value *> values) const {
         uint64_t bytes = frame.size() * sizeof(void *);
@@ -235,6 +243,7 @@ private:
     Function *cloneBody() {
         SmallVector<Type *> types = {builder.getInt32Ty()};
         if (startsList) types.push_back(builder.getPtrTy());
+        types.append(wordCount, builder.getInt64Ty());
         auto *type = FunctionType::get(original.getReturnType(), types, false);
         Function *function =
             Function::Create(type, GlobalValue::ExternalLinkage, original.getName() + ".resumed", original.getParent());
@@ -278,6 +287,12 @@ private:
             for (auto [at, value] : enumerate(point.second)) {
                 Value *loaded = load(value->getType(), bytesFor(ArrayRef(point.second).take_front(at)));
                 definitions[clones[value]].push_back(cast<Instruction>(loaded));
+            }
+            for (auto [value, word] : zip(words[point.first], drop_begin(function->args(), function->arg_size() - wordCount))) {
+                // The checks must not take this for a parameter of the source's function, so it is always an instruction.
+                Value *own = value->getType()->isPointerTy() ? builder.CreateIntToPtr(&word, value->getType())
+                                                             : builder.CreateFreeze(builder.CreateTrunc(&word, value->getType()));
+                definitions[clones[value]].push_back(cast<Instruction>(own));
             }
             builder.CreateBr(cast<BasicBlock>(clones[point.first]));
         }
@@ -340,6 +355,8 @@ private:
         if (DISubprogram *scope = original.getSubprogram())
             builder.SetCurrentDebugLocation(DILocation::get(context, 0, 0, scope));
         PHINode *chosen = builder.CreatePHI(builder.getInt32Ty(), points.size());
+        SmallVector<PHINode *> passed;
+        while (passed.size() < wordCount) passed.push_back(builder.CreatePHI(builder.getInt64Ty(), points.size()));
         if (needsOwnBuffer()) {
             IRBuilder<> entry(&original.front().front());
             ownBuffer = bookkeeping(entry.CreateAlloca(ArrayType::get(builder.getInt8Ty(), bufferBytes)));
@@ -348,6 +365,7 @@ private:
         for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
         SmallVector<Value *> arguments = {chosen};
         if (startsList) arguments.push_back(startList());
+        append_range(arguments, passed);
         Value *result = builder.CreateCall(&resumed, arguments);
         builder.CreateRet(original.getReturnType()->isVoidTy() ? nullptr : result);
 
@@ -357,6 +375,10 @@ private:
             BasicBlock *leave = builder.GetInsertBlock();
             for (auto [at, value] : enumerate(point.second))
                 store(value, bytesFor(ArrayRef(point.second).take_front(at)));
+            for (auto [at, word] : enumerate(passed)) {
+                Value *value = at < words[point.first].size() ? words[point.first][at] : PoisonValue::get(word->getType());
+                word->addIncoming(value->getType()->isPointerTy() ? builder.CreatePtrToInt(value, word->getType()) : builder.CreateZExt(value, word->getType()), leave);
+            }
             builder.CreateBr(chosen->getParent());
             chosen->addIncoming(builder.getInt32(number), leave);
 
@@ -375,13 +397,16 @@ private:
     IRBuilder<> builder;
     // `va_start` works only in the original, so the copy is given a list that it copies instead.
     const bool startsList = any_of(instructions(original), IsaPred<VAStartInst>);
+    // The point's number and that list take the other registers for arguments.
+    const size_t wordCount = startsList ? 4 : 5;
     ValueToValueMapTy clones;
     SetVector<Instruction *> fixedAddresses;
     uint64_t bufferBytes = 0;
     // Its address in the function that is being written, which is first the copy and then the original.
     Value *ownBuffer = nullptr;
-    // The block that follows each point, with the values that are live there.
+    // The block that follows each point, with the values that are live there. The first few numbers and pointers are `words`.
     MapVector<BasicBlock *, SmallVector<Value *>> points;
+    DenseMap<BasicBlock *, SmallVector<Value *>> words;
 };
 
 // Only a call that does no more than use its arguments is sure not to allocate, free or hear from another thread.

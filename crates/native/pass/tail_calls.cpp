@@ -5,6 +5,7 @@
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 #include "llvm/Transforms/Utils/Local.h"
 
+#include "harness.h"
 #include "library.h"
 #include "runtime.h"
 #include "undo.h"
@@ -21,10 +22,13 @@ constexpr unsigned IntegerRegisters = 6, FloatRegisters = 8, StackAlignment = 16
 bool isInteger(const Type *type) { return type->isPointerTy() || (type->isIntegerTy() && type->getIntegerBitWidth() <= 64); }
 bool isFloat(const Type *type) { return type->isFloatTy() || type->isDoubleTy(); }
 
-bool isPlain(CallingConv::ID convention, const FunctionType &type, const AttributeList &attributes) {
+bool hasSpecialParameter(const AttributeList &attributes) {
     const auto special = {Attribute::ByVal, Attribute::InReg, Attribute::Nest};
-    return is_contained({CallingConv::C, CallingConv::Fast}, convention) && !type.isVarArg() &&
-           none_of(special, [&](Attribute::AttrKind kind) { return attributes.hasAttrSomewhere(kind); });
+    return any_of(special, [&](Attribute::AttrKind kind) { return attributes.hasAttrSomewhere(kind); });
+}
+
+bool isPlain(CallingConv::ID convention, const FunctionType &type, const AttributeList &attributes) {
+    return is_contained({CallingConv::C, CallingConv::Fast}, convention) && !type.isVarArg() && !hasSpecialParameter(attributes);
 }
 
 bool hasCallersType(const CallInst &call) {
@@ -41,15 +45,12 @@ bool willBeJump(const CallInst &call) {
         if (call.getAttributes().hasRetAttr(kind) != caller.hasRetAttribute(kind)) return false;
     }
     if (hasCallersType(call)) return true;
-    const ArrayRef<Type *> types = call.getFunctionType()->params();
-    const size_t integers = count_if(types, isInteger), floats = count_if(types, isFloat);
     auto realignsStack = [](const Instruction &each) {
         auto *variable = dyn_cast<AllocaInst>(&each);
         return variable ? variable->getAlign() > StackAlignment : each.getType()->getPrimitiveSizeInBits() > 8 * StackAlignment;
     };
     return call.getType() == caller.getReturnType() && !call.hasStructRetAttr() && !caller.hasStructRetAttr() &&
-           integers + floats == types.size() && integers <= IntegerRegisters && floats <= FloatRegisters &&
-           !caller.hasFnAttribute("stackrealign") && none_of(instructions(caller), realignsStack);
+           usesOnlyRegisters(call) && !caller.hasFnAttribute("stackrealign") && none_of(instructions(caller), realignsStack);
 }
 
 bool mayLeadBack(const CallInst &call) {
@@ -99,9 +100,10 @@ Value *leavesCompiledCode(CallInst &call) {
 }
 
 Value *needsFrame(CallInst &call) {
-    // The undo log must see afterwards whether a library's pure function has allocated.
+    // The undo log must see afterwards whether a library's pure function has allocated, and a checked copy whether any has overrun.
     Function *callee = call.getCalledFunction();
-    const bool needsReturn = !callee || (call.onlyReadsMemory() && callee->isDeclaration());
+    const bool isQuiet = call.getFunction()->getName().ends_with(".quiet");
+    const bool needsReturn = !callee || (callee->isDeclaration() && (call.onlyReadsMemory() || !(isQuiet || isHarness())));
     // Code that is not position-independent would otherwise take the address of a stub.
     if (needsReturn && callee && callee->hasDefaultVisibility()) callee->setDSOLocal(false);
     Value *leaves = needsReturn ? leavesCompiledCode(call) : nullptr;
@@ -119,6 +121,12 @@ Value *needsFrame(CallInst &call) {
 }
 
 } // namespace
+
+bool usesOnlyRegisters(const CallBase &call) {
+    const SmallVector<Type *> types(map_range(call.args(), [](const Value *each) { return each->getType(); }));
+    const size_t integers = count_if(types, isInteger), floats = count_if(types, isFloat);
+    return integers + floats == types.size() && integers <= IntegerRegisters && floats <= FloatRegisters && !hasSpecialParameter(call.getAttributes());
+}
 
 void markJumps(Function &function, bool isChecked) {
     if (function.doesNotRecurse() || function.getFnAttribute("disable-tail-calls").getValueAsBool() ||

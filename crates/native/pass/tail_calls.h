@@ -16,4 +16,7 @@ bool isOptionalJump(const llvm::CallBase &call);
 // Makes an ordinary call and a return take the jump's place if `condition` holds, and returns that call.
 llvm::CallBase &callInsteadIf(llvm::Value *condition, llvm::CallBase &jump);
 
+// Whether every argument is a plain number or pointer, and has a register.
+bool usesOnlyRegisters(const llvm::CallBase &call);
+
 } // namespace cordon

@@ -17,8 +17,8 @@
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
-#include "copies.h"
 #include "harness.h"
+#include "links.h"
 #include "runtime.h"
 #include "undo_effects.h"
 #include "undo_runs.h"
@@ -307,9 +307,10 @@ private:
         }
         if (std::optional<Effects> effects = effectsOfCall(call)) return logLibraryCall(call, *effects);
         if (mayTransfer(call)) return callAnyStandIn(call);
-        if (!surelyLogs(call.getCalledFunction())) checkCallee(call.getCalledOperand());
+        if (!surelyLogs(dyn_cast<Function>(call.getCalledOperand()))) checkCallee(call.getCalledOperand());
     }
 
+    // A link does not, but closes the log itself if its callee may not.
     bool surelyLogs(const Function *callee) const {
         return callee && (logging.contains(callee) || callee->getName().starts_with("cordon_") || callee->getName().ends_with(ExportedSuffix));
     }

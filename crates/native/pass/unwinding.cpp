@@ -59,6 +59,8 @@ bool savesContext(const CallBase &call) {
            call.arg_size() && call.getArgOperand(0)->getType()->isPointerTy();
 }
 
+bool swapsContext(const CallBase &call) { return call.getCalledOperand()->getName() == "swapcontext" && call.arg_size() == 2; }
+
 // Returns what the runtime must be told at each return of such a call.
 Value *expectReturns(CallBase &call, const Runtime &runtime) {
     IRBuilder<> builder(runtime.ifPresent(&call));
@@ -83,7 +85,7 @@ void followCall(CallBase &call) {
         Value *digest = expectReturns(call, runtime);
         tell(afterCall(call), "cordon_stack_land", {call.getArgOperand(0), digest});
     }
-    if (call.getCalledOperand()->getName() != "swapcontext" || call.arg_size() != 2) return;
+    if (!swapsContext(call)) return;
     tell(&call, "cordon_stack_suspend", {call.getArgOperand(0)});
     tell(afterCall(call), "cordon_stack_resume", {call.getArgOperand(0)});
 }
@@ -133,6 +135,8 @@ void shareTypeNumbers(Function &function) {
         for (Use *use : uses) use->set(translated);
     }
 }
+
+bool isFollowed(const CallBase &call) { return returnsPastOthers(call) || savesContext(call) || swapsContext(call); }
 
 void followDepartures(Module &module) {
     for (Function *function : to_vector(make_pointer_range(module))) followFunction(*function);

@@ -3,6 +3,7 @@
 #include "llvm/ADT/SetOperations.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
+#include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/PatternMatch.h"
@@ -336,6 +337,15 @@ private:
 
     Value *frame() { return builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {}); }
 
+    // The back end would keep the result of `frame` in a register until the function ends, and so enlarge its frame.
+    Value *frameOnce() {
+        auto *type = FunctionType::get(builder.getPtrTy(), {builder.getPtrTy()}, false);
+        CallInst *address = bookkeeping(builder.CreateCall(InlineAsm::get(type, "leaq $1, $0", "=r,*m", true), {frame()}));
+        address->addParamAttr(0, Attribute::get(builder.getContext(), Attribute::ElementType, builder.getInt8Ty()));
+        address->setDoesNotThrow();
+        return address;
+    }
+
     Value *loadMask() { return bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask())); }
     Value *maskHas(uint64_t bit) { return builder.CreateIsNotNull(builder.CreateAnd(maskAtStart, bit)); }
 
@@ -346,7 +356,7 @@ private:
 
     void add(SmallVector<cordon_variable> list, uint32_t traits, Value *storage, Value *bytes, Value *mask) {
         list.push_back({0, traits, 0});
-        tell("cordon_stack_add", {unit.addLayout(list), storage, bytes, frame(), mask}, /*isFrequent=*/true);
+        tell("cordon_stack_add", {unit.addLayout(list), storage, bytes, frameOnce(), mask}, /*isFrequent=*/true);
         hasAdded = builder.getTrue();
     }
 

@@ -155,22 +155,6 @@ void cordon_go_on_marking(void) {
     release_signals(signals);
 }
 
-/* Checked code calls this before it first calls another file's function. pass/copies.cpp writes these bytes. */
-COLD_ENTRY void cordon_check_link(const uint8_t *callee, const uint8_t *copy, volatile uint8_t *is_linked) {
-    if (!copy || !callee) return;
-    if (!__builtin_memcmp(callee, "\xf3\x0f\x1e\xfa", 4)) callee += 4;
-    if (callee[0] != 0x80 || callee[1] != 0x3d || callee[7] != 0x0f || callee[8] != 0x85) return;
-    int32_t distance;
-    __builtin_memcpy(&distance, callee + 9, sizeof distance);
-    if (callee + 9 + sizeof distance + distance == copy) *is_linked = true;
-}
-
-/* The same for a function that may write, and may keep no log. One call is much less code than two. */
-COLD_ENTRY void cordon_check_writing_link(const uint8_t *callee, const uint8_t *copy, volatile uint8_t *is_linked) {
-    cordon_undo_call(callee);
-    cordon_check_link(callee, copy, is_linked);
-}
-
 /* Once the numbers run out, all further units share the last ones, whose keys stay unknown. */
 static void number_origins(struct cordon_unit *unit) {
     enum { SHARED = ORIGINS_MAX - CORDON_UNIT_ORIGINS_MAX };

@@ -38,6 +38,10 @@ COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const cha
                                  const void *frame, uint64_t mask);
 COLD_ENTRY void cordon_stack_leave(const void *frame);
 COLD_ENTRY void cordon_stack_rest(const char *stack_pointer);
+/* These surround a call that may enter an unchecked library. The second comes for each pointer that the call is given. */
+COLD_ENTRY void cordon_check_calling(const struct cordon_site *site, const char *callee);
+COLD_ENTRY void cordon_check_buffer(const char *pointer);
+COLD_ENTRY void cordon_check_called(const struct cordon_site *site);
 /* Null until the thread has noted a stray. They lie by a hash, and a later one replaces an earlier. */
 extern __thread struct stray *cordon_strays;
 

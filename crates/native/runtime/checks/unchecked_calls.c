@@ -1,6 +1,5 @@
 /* Faults inside a library that has no checks. They are named after the call that led there, and are found only once they have
- * happened: a crash by its signal, and an overrun by the padding of the blocks that the call was given. Only code that was
- * compiled with the options in `pass/endings.h` makes these calls. */
+ * happened: a crash by its signal, and an overrun by the padding of the blocks that the call was given. */
 #include <string.h>
 
 #include "checks.h"
@@ -13,7 +12,6 @@ __thread enum cordon_write_state cordon_write_state;
 /* The innermost such call. One that leads back into checked code, and from there to another, is forgotten. */
 static __thread struct {
     const struct cordon_site *site;
-    bool names_crash;
     unsigned buffer_count;
     struct buffer {
         struct object block;
@@ -22,13 +20,12 @@ static __thread struct {
     } buffers[BUFFERS_MAX];
 } call;
 
-COLD_ENTRY void cordon_check_calling(const struct cordon_site *site, const char *callee, int names_crash) {
+COLD_ENTRY void cordon_check_calling(const struct cordon_site *site, const char *callee) {
     call.site = cordon_is_compiled(callee) ? NULL : site;
-    call.names_crash = names_crash;
     call.buffer_count = 0;
 }
 
-/* Comes next, for each pointer that the call is given. The padding is not filled with a pattern, since a short read must find zeros. */
+/* The padding is not filled with a pattern, since a short read must find zeros. */
 COLD_ENTRY void cordon_check_buffer(const char *pointer) {
     if (!call.site || call.buffer_count == BUFFERS_MAX) return;
     struct buffer *buffer = &call.buffers[call.buffer_count];
@@ -74,7 +71,7 @@ COLD_ENTRY void cordon_check_called(const struct cordon_site *site) {
 }
 
 uint64_t cordon_site_of_library_call(const char *code) {
-    return call.site && call.names_crash && !cordon_is_compiled(code) && !is_runtimes(code) ? named_site(call.site)->key : 0;
+    return call.site && !cordon_is_compiled(code) && !is_runtimes(code) ? named_site(call.site)->key : 0;
 }
 
 void cordon_forget_library_call(void) { call.site = NULL; }

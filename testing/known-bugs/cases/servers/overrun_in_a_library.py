@@ -1,4 +1,4 @@
-"""An unchecked library writes past its caller's heap block. The server is compiled with the option for that.
+"""An unchecked library writes past its caller's heap block.
 
 Trigger: an overrun that ends in the block's padding, and one that passes it.
 Control: a library that fills its block exactly, or frees it, or resizes it, is not signed.
@@ -31,7 +31,7 @@ static void do_GROW(char *s) { discard(regrow(malloc(5000), 5010)); }
 def case():
     (WORK / "part.c").write_text(LIBRARY)
     subprocess.run(["clang-19", "-shared", "-fPIC", "part.c", "-o", "part.so"], cwd=WORK, check=True)
-    folder = command_server("padder", SOURCE, flags=["-fcordon-library-writes", WORK / "part.so"])
+    folder = command_server("padder", SOURCE, flags=[WORK / "part.so"])
     fleet = LabFleet(services=[folder])
     for harmless in b"PAD 1023", b"GROW 0":
         assert fleet.hosts[0].detect(harmless)[0] == 422

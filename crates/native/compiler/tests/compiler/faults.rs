@@ -273,7 +273,7 @@ fn random_programs_compute_the_same_and_never_fault() {
 }
 
 #[test]
-fn a_crash_in_an_unchecked_library_is_not_blamed_on_another_access() {
+fn a_crash_in_an_unchecked_library_is_named_after_its_call_and_no_other_access() {
     let shared = "-L. -l:library.so -Wl,-rpath,$ORIGIN";
     for (level, library) in [("-O0", "library.o"), ("-O2", "library.o"), ("-O2", shared)] {
         let folder = Folder::new();
@@ -281,11 +281,41 @@ fn a_crash_in_an_unchecked_library_is_not_blamed_on_another_access() {
         folder.run("clang-19 -shared library.o -o library.so");
         let program = folder.build(&format!("{level} library_crashes.c {library}"));
         let exempt = program.name_of("in_an_exempt_function").site;
-        assert_eq!(&*program.sites().get(exempt).unwrap().function, "exempt");
+        let (sites, text) = (program.sites(), source("library_crashes.c"));
+        assert_eq!(&*sites.get(exempt).unwrap().function, "exempt");
         for case in program.cases().into_iter().filter(|it| it != "in_an_exempt_function") {
-            assert!(program.crashes(&case, Armed::Fully), "{case}, {level} {library}");
+            let site = sites.get(program.name_of(&case).site).unwrap();
+            let line = text.lines().nth(site.line as usize - 1).unwrap();
+            assert!(line.contains("(WILD") && !line.contains("exempt"), "{case}, {level}: {line}");
         }
     }
+}
+
+#[test]
+fn a_call_of_an_unchecked_library_keeps_its_arguments_results_and_exceptions() {
+    for level in ["-O0", "-O2"] {
+        let folder = Folder::new();
+        folder.run("clang++-19 -O2 -fPIC -shared -DLIBRARY linked_calls.cpp -o library.so");
+        let program =
+            folder.build(&format!("{level} linked_calls.cpp -L. -l:library.so -Wl,-rpath,$ORIGIN"));
+        assert_eq!(program.run("everything_arrives", Armed::Fully), None);
+        let overrun = program.name_of("a_block_after_floats_is_overrun");
+        assert_eq!(overrun.class, Class::Bounds);
+        let by_site = Armed::For(BugName { object: absent_key(), ..overrun });
+        assert_eq!(program.run("everything_arrives", by_site), None);
+        assert_eq!(program.run("a_block_after_floats_is_overrun", by_site).unwrap().name, overrun);
+    }
+}
+
+#[test]
+fn an_abort_is_a_fault_unless_an_option_says_otherwise() {
+    let build = |options: &str| {
+        let folder = Folder::new();
+        folder.write("aborts.c", "#include \"probe.h\"\nCASE(aborts) { abort(); }");
+        folder.build(&format!("-O2 {options} aborts.c"))
+    };
+    assert_eq!(build("").name_of("aborts").class, Class::Abort);
+    assert!(build("-fcordon-no-aborts").crashes("aborts", Armed::Fully));
 }
 
 #[test]
@@ -311,9 +341,8 @@ fn containment_that_rests_starts_again_when_a_library_with_a_named_site_is_loade
 }
 
 #[test]
-fn the_options_for_dormant_speed_miss_no_bug_in_a_program_that_starts_armed() {
-    let program =
-        Program::build("-O2 -fcordon-bare-pools -fcordon-few-resumes bugs.c allocators.c");
+fn bare_pools_miss_no_bug_in_a_program_that_starts_armed() {
+    let program = Program::build("-O2 -fcordon-bare-pools bugs.c allocators.c");
     let source = source("bugs.c");
     for case in program.cases().iter().filter(|it| !source.contains(&format!("LATE_CASE({it})"))) {
         assert_eq!(format!("{:?}", program.name_of(case).class), expected(&source, case)[0]);

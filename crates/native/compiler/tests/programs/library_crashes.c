@@ -14,7 +14,10 @@ CASE(after_an_access) {
     number(without_frame(WILD));
 }
 
-CASE(after_a_checked_call) { number((long)strlen(opaque(text)) + without_frame(WILD)); }
+CASE(after_a_checked_call) {
+    const long length = (long)strlen(opaque(text));
+    number(length + without_frame(WILD));
+}
 
 APART static void enter_library(void) { number(with_stale_word(WILD, without_frame)); }
 
