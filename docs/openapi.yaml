@@ -46,7 +46,7 @@ paths:
                     type: boolean
                     description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked` and the reason is not `isolated`, `disk_failing` or `retired_engine`, and otherwise `unchecked`
                   reason:
-                    enum: [too_large, busy, over_budget, sandbox_failed, undecided, faulting_read, unknown_bytes, isolated, disk_failing, retired_engine]
+                    enum: [too_large, busy, over_budget, partial_replay, sandbox_failed, undecided, faulting_read, unknown_bytes, isolated, disk_failing, retired_engine]
                     description: Why the request is unchecked. See "Unchecked requests" in signatures.md
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }

@@ -880,6 +880,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-510 | [An attack got no signature if the sandbox's TLS client could not finish the handshake](tls-that-the-sandbox-lacks.md) |
 | sandbox-520 | [A password that a worker checked as it started went to every host](password-in-a-start-up.md) |
 | sandbox-521, sandbox-522 | [An attack behind a login, in a customer's script or in a second program got no signature](behind-a-login.md) |
+| sandbox-530 | [A library's signed bug could still kill another service](../decisions/shared-libraries.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
 | verdict-531, verdict-532 | [Evidence holds a value behind a long tag, or one whose stand-in is slow](secret-that-counts-as-needed.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |

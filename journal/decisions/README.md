@@ -145,6 +145,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Saying whether servers are protected](servers-in-status.md): gaps beside health, and records of stopped attacks.
 - [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
 - [Carrying a bug's standing](carrying-a-standing.md): one way for upgrades, imports and new enrolments.
+- [A library's signature is lent](shared-libraries.md) to every service that has the same file.
 - [A stock binary starts unprotected](stock-binaries.md), and one command rebuilds a package.
 - [An import fills in only what is undecided](import-fills-gaps.md), and prints each conflict as a command.
 - [Receipts for imports](receipts-for-imports.md): how 0.3.0 knew that it had seen a log before. Superseded.

@@ -22,7 +22,7 @@ A server that forks was never rewound. Each of PostgreSQL's 170 trials started i
 - **An opening** is a listener and perhaps a login. It is made when a search first needs it, or ahead on a host that keeps a fork ready. It is kept only if it has forked, logged in or started a worker.
 - **The session is the youngest process that holds the connection,** if that has one thread.
 - **A fault there is real,** since the other processes might have been paused. A trial with no fault counts only if none of them could have woken. It must not have signalled one, left anything unread in a pipe, pair or eventfd from before the snapshot, or reached the time of their first timer. Otherwise it is played again in the whole server.
-- **There is no session** if another process holds a lock, or waits on a futex in shared memory.
+- **There is no session** if that process has a living child, or if another holds a lock or waits on a futex in shared memory.
 - **A transcript fits** if it has one client, and no clock, address or random bytes that the opening would have taken.
 - **A login is first tried with no TLS before it.** A handshake's terms are the client's, so no snapshot can follow one. If the account needs TLS, the opening has no login, and each trial does both.
 - **Nobody consents to an opening's calls,** so the library itself refuses a signal to any process that the opening did not make.

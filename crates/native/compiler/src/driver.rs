@@ -55,6 +55,8 @@ const EXEMPTIONS: [&str; 6] = [
     "-Dno_address_safety_analysis=no_profile_instrument_function",
     "-D__no_address_safety_analysis__=no_profile_instrument_function",
 ];
+/// This variable has the JSON for the note that names a file's package, which survives stripping.
+pub const PACKAGE: &str = "CORDON_PACKAGE";
 /// Shared libraries find the runtime by these symbols.
 const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
 /// The runtime's `tls_filters.c` watches the program's own calls of these.
@@ -206,6 +208,9 @@ pub fn command(
     if is_library || runtime.is_some() {
         for argument in wraps::redirect(link, folder, is_library)? {
             clang.arg("-Xlinker").arg(argument);
+        }
+        if let Ok(package) = std::env::var(PACKAGE) {
+            clang.arg("-Xlinker").arg(format!("--package-metadata={package}"));
         }
     }
     clang.arg("--start-no-unused-arguments").args(AFTER);

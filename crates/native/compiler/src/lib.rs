@@ -17,7 +17,7 @@ mod wraps;
 
 pub use allocators::Allocator;
 pub use cache::script_folder;
-pub use driver::{Language, command, exec};
+pub use driver::{Language, PACKAGE, command, exec};
 pub use error::Error;
 pub use harness::Unit;
 pub use link::link_harness;

@@ -4,10 +4,13 @@
 //! [`Hello`]. A sidecar outlives upgrades of its agent, so add variants only at the end.
 
 use std::fmt;
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use object::read::elf::ElfFile64;
+use object::{Endianness, Object, ObjectSymbol, ReadCache};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -166,6 +169,20 @@ impl Crash {
 impl Frame {
     pub fn new(function: Option<&str>, file: &str, address: u64) -> Self {
         Self { function: function.map(cut), file: cut(file), address }
+    }
+
+    /// Takes the function's name from the symbols of the `file` at `path`, if that is given.
+    pub fn in_file(file: Option<File>, path: &Path, address: u64) -> Self {
+        let function = || {
+            let cache = ReadCache::new(file?);
+            let elf = ElfFile64::<Endianness, _>::parse(&cache).ok()?;
+            let mut symbols = elf.symbols().chain(elf.dynamic_symbols());
+            let symbol = symbols.find(|it| address.wrapping_sub(it.address()) < it.size())?;
+            // A checked copy has its original's name, with a suffix.
+            symbol.name().ok()?.split('.').next().map(String::from)
+        };
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        Self::new(function().as_deref(), &name, address)
     }
 
     pub fn short(&self) -> String {

@@ -59,6 +59,17 @@ void tell(enum message_kind kind, uint32_t number, uint64_t id, int descriptor) 
     if (kind == MESSAGE_READY) has_said_ready = true;
 }
 
+void tell_name(enum message_kind kind, uint32_t number, uint64_t id, const char *name) {
+    enum { NAME_BYTES = 256 };
+    struct {
+        struct message message;
+        char name[NAME_BYTES];
+    } note = {.message = {.kind = kind, .number = number, .id = id}};
+    const size_t length = strnlen(name, NAME_BYTES);
+    memcpy(note.name, name, length);
+    must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
+}
+
 int hide(long descriptor) {
     if (descriptor < 0) return descriptor;
     const long hidden = RAW(fcntl, descriptor, F_DUPFD_CLOEXEC, SERVER_DESCRIPTORS);

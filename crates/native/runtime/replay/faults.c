@@ -1,12 +1,16 @@
 /* Reports faults to the supervisor, and decides which go ahead. */
 #include "replay.h"
 
+#include <dlfcn.h>
+#include <execinfo.h>
+#include <link.h>
+
 #include "cordon_runtime.h"
 
 #pragma weak cordon_arm
 #pragma weak cordon_write_is_harmless
 
-enum { REMEMBERED_MAX = 256, EXACT_EXTENT_MAX = 256 };
+enum { REMEMBERED_MAX = 256, EXACT_EXTENT_MAX = 256, CALLS_MAX = 48 };
 
 /* A far access is noticed only at a site that is named. */
 EXPORTED void cordon_replay_arm(void) {
@@ -50,6 +54,24 @@ static bool is_hidden(const struct cordon_fault *fault) {
     return hides_crashes && (fault->kind == CORDON_WILD || fault->kind == CORDON_DIVISION || fault->kind == CORDON_ABORT);
 }
 
+static bool traces;
+
+/* The C library loads its unwinder at the first use, which must not be in the middle of an allocation. */
+void prepare_tracing(void) { traces = world->traces && backtrace(&(void *){NULL}, 1) == 1; }
+
+static void tell_calls(void) {
+    void *calls[CALLS_MAX];
+    const int count = traces && replaying ? backtrace(calls, CALLS_MAX) : 0;
+    const size_t root_bytes = count ? strlen(settings.root) : 0;
+    struct dl_find_object file;
+    /* A call may be the last instruction of its function. */
+    for (int at = 0; at < count && _dl_find_object((char *)calls[at] - 1, &file) == 0; at++) {
+        const char *path = *file.dlfo_link_map->l_name ? file.dlfo_link_map->l_name : settings.program;
+        if (strncmp(path, settings.root, root_bytes) == 0) path += root_bytes;
+        tell_name(MESSAGE_CALL, 0, (uintptr_t)calls[at] - 1 - file.dlfo_link_map->l_addr, path);
+    }
+}
+
 EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     start();
     if (fault->kind == CORDON_STACK_OVERFLOW && stack_is_short && virtual_thread == virtual_process) give_up("give it so large a stack");
@@ -68,6 +90,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
         fault->far || (!fault->write && fault->kind != CORDON_OVERLAP) || (changes_nothing && novelty != FARTHER);
     const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->mode == MODE_PAST_WRITES || !replaying);
     if (goes_ahead && novelty == KNOWN) return;
+    tell_calls();
     const uint32_t ending = goes_ahead ? 0 : answer_number(REQUEST_FAULTED);
     const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = has_used_unknown(), .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
@@ -79,6 +102,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
 EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {
     if (!replaying || is_hidden(fault)) return;
     if (is_undoable()) RAW(exit_group, 0);
+    if (!has_recovered) tell_calls();
     const struct message message = {
         .kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .id = has_used_unknown(), .fault = *fault};
     send_with(channel, &message, sizeof message, -1);

@@ -127,6 +127,7 @@ static int main_with_client(int count, char **words, char **variables) {
 /* The C library has started by now, and the program's constructors have yet to run. */
 EXPORTED int __libc_start_main(main_function *main, int count, char **words, void *first, void *last, void *loader, void *stack) {
     start();
+    prepare_tracing();
     const long file = open_path(own_path(WORKER), O_RDONLY, 0);
     if (file >= 0) list_bytes = RAW(read, file, list, sizeof list), RAW(close, file);
     FOR_EACH_ITEM give(item);

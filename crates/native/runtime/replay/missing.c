@@ -11,13 +11,7 @@ enum { NAME_BYTES = 256 };
 enum { ROW_FILES_MAX = 2000 };
 
 void note_missing(const char *name, enum interest interest) {
-    struct {
-        struct message message;
-        char name[NAME_BYTES];
-    } note = {.message = {.kind = MESSAGE_MISSING, .number = interest == IN_FOLDER ? IN_FILE : interest == IN_REMOVING_FOLDER ? IN_EXISTENCE : interest}};
-    const size_t length = strnlen(name, NAME_BYTES);
-    memcpy(note.name, name, length);
-    must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
+    tell_name(MESSAGE_MISSING, interest == IN_FOLDER ? IN_FILE : interest == IN_REMOVING_FOLDER ? IN_EXISTENCE : interest, 0, name);
 }
 
 long note_if_missing(const char *path, long result) {

@@ -94,6 +94,8 @@ long send_with(int socket, const void *bytes, size_t size, int descriptor);
 /* Receives `size` bytes, and up to three descriptors. */
 long receive_with(int socket, void *bytes, size_t size, int descriptors[3]);
 void tell(enum message_kind kind, uint32_t number, uint64_t id, int descriptor);
+/* The same, with the start of a name after the message. */
+void tell_name(enum message_kind kind, uint32_t number, uint64_t id, const char *name);
 /* Moves a descriptor out of the server's range. */
 int hide(long descriptor);
 /* Maps the world in `descriptor`, and closes that. */
@@ -113,6 +115,11 @@ void doubt_crashes(void);
 
 /* Starts the library, if it has not started yet. */
 void start(void);
+
+/* ---- faults.c */
+
+/* Has each later fault list its calls, if the supervisor has asked for that. */
+void prepare_tracing(void);
 
 /* ---- inherited.c */
 

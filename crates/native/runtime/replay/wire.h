@@ -52,6 +52,7 @@ enum message_kind {
     MESSAGE_NO_HANDSHAKE = 40, /* A renegotiation has been left out. */
     MESSAGE_OUTPUT = 41,       /* Carries the pipe that takes what a replay prints, for a build's messages. */
     MESSAGE_RESUMED = 42,      /* The socket `id` is a session's client, or leads to the build's back end `number`. */
+    MESSAGE_CALL = 43,         /* The next fault's stack has the address `id`, in the file whose path follows the message. */
 };
 
 /* The `id` of MESSAGE_REFUSED, if this host has no room just now. */
@@ -112,7 +113,7 @@ struct world {
     uint64_t random_taken;
     uint64_t name_count;
     uint8_t mode, has_guess, guess, follows; /* See `Request` in the crate. */
-    uint8_t has_read_timed_out, unused, has_back_ends, has_files;
+    uint8_t has_read_timed_out, traces, has_back_ends, has_files;
     uint8_t random[RANDOM_MAX]; /* If that leaves room, its end is a `struct numbers` of draws.c. */
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */

@@ -9,8 +9,6 @@ use std::path::Path;
 use bytes::Buf;
 use cordon_native::link::{CRASH_FRAMES_MAX, Crash, Frame};
 use nix::sys::signal::Signal;
-use object::read::elf::ElfFile64;
-use object::{Endianness, Object, ObjectSymbol, ReadCache};
 
 use crate::layout::{CRASH_BYTES, CRASH_FRAME_BYTES};
 
@@ -23,22 +21,15 @@ pub fn describe(record: &[u8; CRASH_BYTES]) -> Crash {
         let address = frame.get_u64_le();
         let path = CStr::from_bytes_until_nul(frame).unwrap_or_default();
         let path = Path::new(OsStr::from_bytes(path.to_bytes()));
-        let file = path.file_name().unwrap_or_default().to_string_lossy();
-        Frame::new(function_at(path, address, started_s).as_deref(), &file, address)
+        Frame::in_file(open_if_unchanged(path, started_s), path, address)
     };
     let signal = Signal::try_from(signal).map_or("a signal", Signal::as_str).to_owned();
     Crash { signal, stack: frames.map(frame).collect() }
 }
 
 /// A file that has changed since the process started may be another version, with other functions.
-fn function_at(path: &Path, address: u64, started_s: i64) -> Option<String> {
+fn open_if_unchanged(path: &Path, started_s: i64) -> Option<File> {
     // Opening a device could have an effect.
     path.metadata().ok().filter(|it| it.is_file() && it.ctime() <= started_s)?;
-    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).ok()?;
-    let cache = ReadCache::new(file);
-    let elf = ElfFile64::<Endianness, _>::parse(&cache).ok()?;
-    let mut symbols = elf.symbols().chain(elf.dynamic_symbols());
-    let symbol = symbols.find(|it| address.wrapping_sub(it.address()) < it.size())?;
-    // A checked copy has its original's name, with a suffix.
-    symbol.name().ok()?.split('.').next().map(Into::into)
+    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).ok()
 }

@@ -330,6 +330,11 @@ impl Bundle {
         self.tolerated().iter().any(|tolerated| tolerated.excuses(fault))
     }
 
+    /// Whether a real server has other accounts or customers' files, or passes requests on to other programs.
+    pub fn has_more_than_a_replay(&self) -> bool {
+        self.manifest.chosen().is_some()
+    }
+
     pub(crate) fn is_worker(&self) -> bool {
         self.has_own(WORKER)
     }

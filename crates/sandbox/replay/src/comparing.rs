@@ -2,8 +2,8 @@
 
 use std::io::{self, Read};
 
-use cordon_native::BugName;
 use cordon_native::identity::Identity;
+use cordon_native::{BugName, Class};
 
 use crate::Error;
 use crate::build::{every_site, is_made_up};
@@ -11,8 +11,25 @@ use crate::bundle::{Bundle, Manifest};
 
 /// The hash of a server's checked libraries follows this, as the name of an empty folder. So the format is unchanged.
 pub(crate) const CHECKED_LIBRARIES: &str = "/.cordon/libraries-";
+/// So does the hash of each one that it packs, in a folder of its own.
+pub(crate) const CHECKED_LIBRARY: &str = "/.cordon/library-";
 
 impl Bundle {
+    pub fn checked_libraries(&self) -> impl Iterator<Item = [u8; 32]> {
+        let entries = &self.manifest.launch.entries;
+        let entries = &entries[entries.partition_point(|it| *it.path < *CHECKED_LIBRARY)..];
+        let hashes = entries.iter().map_while(|it| it.path.strip_prefix(CHECKED_LIBRARY));
+        hashes.filter_map(|it| Some(blake3::Hash::from_hex(it).ok()?.into()))
+    }
+
+    /// The library that has both the access and the object of an overrun. A caller decides when an object is freed, and
+    /// which pointers it passes, so no other fault can be shown to be a library's own.
+    pub fn library_at_fault(&self, name: BugName) -> Option<[u8; 32]> {
+        let library = |key| self.sites().binary_of(key)?.library;
+        let own = (name.class == Class::Bounds).then(|| library(name.site))?;
+        own.filter(|it| library(name.object) == Some(*it))
+    }
+
     pub fn identity(&self) -> Identity {
         let entries = &self.manifest.launch.entries;
         let entry = entries.get(entries.partition_point(|it| *it.path < *CHECKED_LIBRARIES));

@@ -33,4 +33,4 @@ pub use sandbox::{
     AnyServer, Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, Sandbox, Unknown,
     check_machine, may_damage, own_time, reserve_descriptors, set_real_time,
 };
-pub use site_table::SiteTable;
+pub use site_table::{Binary, SiteTable};

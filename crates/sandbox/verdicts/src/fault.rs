@@ -21,6 +21,15 @@ pub struct Fault {
     pub line: u32,
     pub object: Option<String>,
     pub tolerated: bool,
+    /// The server's program or library that has the access.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub binary: Option<String>,
+    /// The name and version of the package that it came from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub package: Option<String>,
+    /// The calls that led to it, from the innermost on. Only [`crate::Program::with_stack`] finds them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stack: Vec<String>,
 }
 
 impl Fault {

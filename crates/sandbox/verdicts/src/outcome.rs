@@ -35,6 +35,8 @@ pub struct Outcome {
     /// How far the replay got. That it was unfinished is never an exploit, but any `bugs` that were
     /// found before it stopped still count. So an empty `bugs` means nothing: ask [`Outcome::is_clean`].
     pub end: End,
+    /// Whether no replay of this service can be finished. Only [`Program::screen`](crate::Program::screen) sets this.
+    pub is_partial: bool,
     /// The time that the request's [evidence](Self::evidence) must carry, if any.
     pub date: Option<u64>,
     /// The request's evidence, if it was replayed in a real server.

@@ -180,6 +180,13 @@ impl Program {
         }
     }
 
+    /// Adds the calls that lead to a server's fault in this evidence, which takes another start of the server.
+    pub fn with_stack(&self, evidence: &[u8], fault: Fault) -> Fault {
+        let server = self.server().filter(|_| self.takes_transcripts());
+        let stack = server.and_then(|it| it.stack(evidence, fault.bug));
+        Fault { stack: stack.unwrap_or_default(), ..fault }
+    }
+
     /// Explains why a replay had to stop.
     pub fn why_unfinished(&self, evidence: &[u8]) -> Result<String, Error> {
         replay!(self.why_unfinished(evidence))

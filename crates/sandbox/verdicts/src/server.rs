@@ -128,6 +128,7 @@ impl Server {
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), REQUEST_BYTES_MAX)?;
         let mut outcome = self.replay_raw(request, Sandbox::screen_raw)?;
+        outcome.is_partial = self.bundle().has_more_than_a_replay();
         // Servers clear unwritten bytes, and refuse no request for them.
         let blocks =
             |bug: &BugId| BugName::from_id(*bug).is_none_or(|it| it.class != Class::Unwritten);
@@ -243,6 +244,13 @@ impl Server {
         })
     }
 
+    pub fn stack(&self, evidence: &[u8], bug: BugId) -> Option<Vec<String>> {
+        let transcript = Transcript::decode(Bytes::copy_from_slice(evidence)).ok()?;
+        let budget = self.budget(evidence.len(), Role::Member);
+        let frames = self.sandbox.stack_of(&transcript, budget, BugName::from_id(bug)?)?;
+        Some(frames.iter().map(ToString::to_string).collect())
+    }
+
     /// The first of a verdict's faults that a signature for `bug` blocks.
     pub fn fault_in(&self, verdict: &Verdict, bug: BugId) -> Option<Fault> {
         let name = BugName::from_id(bug)?;
@@ -299,7 +307,11 @@ impl Server {
             (Class::StackOverflow, _) => "stack-overflow",
         };
         let block = || object.map(|origin| format!("a block from {origin}"));
+        let binary = sites.binary_of(name.site);
         Fault {
+            package: binary.as_ref().and_then(|it| it.package.clone()),
+            binary: binary.map(|it| it.name),
+            stack: Vec::new(),
             bug: name.id(),
             kind,
             write: fault.write,

@@ -32,6 +32,7 @@ impl Wrap {
         let mut command = Command::new(program);
         command.args(arguments).env("PATH", path).env("DEB_BUILD_OPTIONS", options.trim());
         command.env(USED, used.path());
+        command.envs(debian_package().map(|it| (cordon_compiler::PACKAGE, it)));
         let status =
             command.status().with_context(|| format!("cannot run {}", program.display()))?;
         ensure!(status.success(), "{} failed, with {status}", program.display());
@@ -42,6 +43,15 @@ impl Wrap {
         );
         Ok(())
     }
+}
+
+/// Describes the package whose source is in the current folder. Its changelog begins `NAME (VERSION)`.
+fn debian_package() -> Option<String> {
+    let changelog = fs::read("debian/changelog").ok()?;
+    let changelog = String::from_utf8_lossy(&changelog);
+    let (name, rest) = changelog.lines().next()?.split_once(" (")?;
+    let version = rest.split_once(')')?.0;
+    Some(serde_json::json!({ "type": "deb", "name": name, "version": version }).to_string())
 }
 
 /// They stay in the user's cache, because CMake and Meson save a compiler's whole path for later commands.

@@ -89,6 +89,8 @@ def case():
         expect(signatures(other) == count, f"the bug of program {count} is signed")
         expect(not serves(protected, byte * 50) and serves(protected, b"eve"), "a variant is stopped on another host")
 
+    expect(other.check(b"ada").get("reason") == "partial_replay", "a check says why it cannot vouch for a request")
+
     shutil.copy(folder / "back", changed := WORK / "back")
     changed.write_bytes(changed.read_bytes() + b"\0")
     start(third, "never", changed)

@@ -38,6 +38,8 @@ pub(crate) enum Reason {
     NotReplayed,
     /// The replay could not be finished.
     OverBudget,
+    /// A real server has accounts, customers' files or other programs, which a replay of one request lacks.
+    PartialReplay,
     /// The machine could not give the replay the memory, the thread or the file that it needed.
     SandboxFailed,
     /// The request trips a fault that the guard would report, and the committee has not decided.

@@ -11,8 +11,9 @@ use cordon_native::link::{tables_path, unsaved_path};
 use cordon_native::{Edition, Table};
 
 use crate::clock::wall_clock_us;
-use crate::guard::Guard;
 use crate::locks::lock_mutex;
+use crate::servers::libraries::{self, Loans};
+use crate::shared::Agent;
 
 pub(super) struct Copies {
     /// The tables that outlast a reboot. An earlier agent may have written them.
@@ -32,10 +33,11 @@ pub(super) struct Folder {
 }
 
 /// A service's table stays the same while this does. So a signature costs no work for a fleet's other services.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Version {
     reviews: u64,
     signatures: Option<(LogIndex, usize)>,
+    loans: Loans,
     saved_serial: Option<u64>,
 }
 
@@ -58,16 +60,20 @@ impl Copies {
         self.reviews.fetch_add(1, SeqCst);
     }
 
+    pub fn reviews(&self) -> u64 {
+        self.reviews.load(SeqCst)
+    }
+
     /// Call this before making the table that it is to stand for.
-    pub fn version(&self, guard: &Guard, service: &str) -> Version {
-        let (reviews, saved_serial) =
-            (self.reviews.load(SeqCst), self.saved.get(service).map(|it| it.serial));
-        Version { reviews, signatures: guard.signatures_version(service), saved_serial }
+    pub fn version(&self, agent: &Agent, service: &str) -> Version {
+        let (reviews, saved_serial) = (self.reviews(), self.saved.get(service).map(|it| it.serial));
+        let signatures = agent.guard.signatures_version(service);
+        Version { reviews, signatures, loans: libraries::loans(agent, service), saved_serial }
     }
 
     /// Whether the service's saved table is known to be current.
-    pub fn is_saved(&self, guard: &Guard, service: &str) -> bool {
-        self.saved.is_checked(service, self.version(guard, service))
+    pub fn is_saved(&self, agent: &Agent, service: &str) -> bool {
+        self.saved.is_checked(service, &self.version(agent, service))
     }
 
     /// The date keeps the order if the files have been lost, and the files keep it if the clock has been set back.
@@ -90,8 +96,8 @@ impl Copies {
 }
 
 impl Folder {
-    pub fn is_checked(&self, service: &str, version: Version) -> bool {
-        lock_mutex(&self.checked).get(service) == Some(&version)
+    pub fn is_checked(&self, service: &str, version: &Version) -> bool {
+        lock_mutex(&self.checked).get(service) == Some(version)
     }
 
     pub fn set_checked(&self, service: &str, version: Version) {

@@ -15,7 +15,7 @@ use crate::locks::lock_mutex;
 use crate::servers::limits::{
     SERVER_LINE_COST, SERVER_LINES_BURST, SERVER_NAMES_LOGGED_MAX, STOPS_KEPT_MAX,
 };
-use crate::servers::{Group, tables};
+use crate::servers::{Group, libraries, tables};
 use crate::shared::Agent;
 
 impl Group {
@@ -226,8 +226,12 @@ fn keep_stop(
     });
     // A record with no details would say that the flood was blocked.
     let detail = detail.or(has_run_on.then_some(bare));
-    let stop =
-        Stop { at_us: wall_clock_us(), service: signature.build, count: count.times, detail };
+    // The signature of a library's bug may be another service's.
+    let services = agent.guard.services();
+    let is_own = services.build(signature.build).is_some_and(|it| it.module.name == group.service);
+    let own = services.get(&group.service).filter(|_| !is_own).map(|it| it.active);
+    let service = own.unwrap_or(signature.build);
+    let stop = Stop { at_us: wall_clock_us(), service, count: count.times, detail };
     let origin = server.map(|server| (server.0, count.fault.name));
     lock_mutex(&agent.servers.stops).add(agent.started.elapsed(), origin, stop);
     agent.servers.has_new_stop.notify_one();
@@ -259,7 +263,10 @@ pub(super) fn show_unreproduced(
 }
 
 fn signature_of(agent: &Agent, group: &Group, name: BugName) -> Option<Signature> {
-    Some(agent.guard.signature_for(agent.guard.active_build(&group.service)?.build, name.id()))
+    let (own, bug) = (agent.guard.active_build(&group.service)?.build, name.id());
+    let lender = || libraries::loans(agent, &group.service).lender(name);
+    let build = (!agent.guard.is_decided(own, &bug)).then(lender).flatten().unwrap_or(own);
+    Some(agent.guard.signature_for(build, bug))
 }
 
 /// The server's own build if that has the site of `name`, or else the service's newest that has it.

@@ -9,6 +9,7 @@ mod copies;
 mod counts;
 mod crashes;
 pub mod election;
+mod libraries;
 mod limits;
 mod link;
 mod queue;
@@ -109,6 +110,7 @@ pub(crate) struct Servers {
     /// By user, enrolled service, and whether a worker has ended. All other names share one allowance.
     log_lines: Mutex<BTreeMap<(u32, String, bool), RateLimiter>>,
     copies: copies::Copies,
+    libraries: libraries::Libraries,
     /// Held while the saved tables are replaced.
     saving: Mutex<()>,
     /// Signalled when one of those has been replaced.
@@ -166,6 +168,7 @@ impl Servers {
             stops_changed: Notify::new(),
             saving_stops: Mutex::default(),
             copies: copies::Copies::load(&config.api),
+            libraries: Default::default(),
             saves: watch::Sender::default(),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),

@@ -26,7 +26,7 @@ use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
 use crate::servers::election::{Election, after_crash, post};
 use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
-use crate::servers::{Server, can_replay, counts};
+use crate::servers::{Server, can_replay, counts, libraries};
 use crate::shared::Agent;
 use crate::shared::builds::Builds;
 
@@ -41,6 +41,7 @@ fn decide(agent: &Agent, service: &str, program: Option<Identity>) -> (Table, bo
     let standing = agent.guard.standing_for(service, agent.standing());
     let mut table = agent.guard.arming_table(service);
     let Builds { heads, own, lacks_a_head, .. } = agent.builds(service, program);
+    libraries::loans(agent, service).extend(&mut table);
     if !standing.may_block {
         table.certified.clear();
     }
@@ -225,7 +226,7 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
         pause.begin();
     };
     follow(&agent, Changes::OfTables, || async {
-        let is_saved = |service: &String| agent.servers.copies.is_saved(&agent.guard, service);
+        let is_saved = |service: &String| agent.servers.copies.is_saved(&agent, service);
         if !services_to_save(&agent).iter().all(is_saved) {
             let delay = agent.servers.save_delay_max.mul_f32(rand::random());
             timeout(delay, until_urgent(&agent)).await.ok();
@@ -240,7 +241,7 @@ async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
         let copies = &agent.servers.copies;
         let saved = copies.saved.get(service);
-        !copies.is_saved(&agent.guard, service)
+        !copies.is_saved(agent, service)
             && !awaits_log(agent, service)
             && saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved.table))
     };
@@ -284,8 +285,8 @@ pub(crate) fn save(agent: &Agent) -> io::Result<()> {
 
 fn save_one(agent: &Agent, service: String) -> io::Result<()> {
     let copies = &agent.servers.copies;
-    let version = copies.version(&agent.guard, &service);
-    if copies.saved.is_checked(&service, version) {
+    let version = copies.version(agent, &service);
+    if copies.saved.is_checked(&service, &version) {
         return Ok(());
     }
     let edition = copies.issue(|| current(agent, &service, None));

@@ -22,7 +22,7 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
     let note_all = || async {
         pause.wait().await;
         let needs_no_note = |service: &str| {
-            copies.unsaved.get(service).is_none() && copies.is_saved(&agent.guard, service)
+            copies.unsaved.get(service).is_none() && copies.is_saved(&agent, service)
         };
         let mut services = copies.saved.services();
         services.retain(|it| !needs_no_note(it) && !tables::awaits_log(&agent, it));
@@ -49,8 +49,8 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
 
 fn note(agent: &Agent, service: String) -> io::Result<()> {
     let copies = &agent.servers.copies;
-    let version = copies.version(&agent.guard, &service);
-    if copies.unsaved.is_checked(&service, version) {
+    let version = copies.version(agent, &service);
+    if copies.unsaved.is_checked(&service, &version) {
         return Ok(());
     }
     let edition = copies.issue(|| tables::current(agent, &service, None));

@@ -31,6 +31,16 @@ pub fn imports(bytes: &[u8], name: &str) -> bool {
     })
 }
 
+/// The name and version in the note that a linker writes for `--package-metadata`.
+pub fn package_of(bytes: &[u8]) -> Option<String> {
+    let sections = Header::parse(bytes).ok()?.sections(LittleEndian, bytes).ok()?;
+    let section = sections.section_by_name(LittleEndian, b".note.package")?.1;
+    let note = section.notes(LittleEndian, bytes).ok()??.next().ok()??;
+    let text = note.desc().split(|it| *it == 0).next()?;
+    let about: serde_json::Value = serde_json::from_slice(text).ok()?;
+    Some(format!("{} {}", about["name"].as_str()?, about["version"].as_str()?))
+}
+
 pub fn libraries(
     loader: &Path,
     file: &Path,

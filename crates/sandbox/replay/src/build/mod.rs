@@ -1,5 +1,6 @@
 //! Builds a service's folder into a bundle.
 
+mod binaries;
 mod config;
 mod elf;
 mod flags;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use cordon_native::identity::{Identity, hash_libraries};
 use cordon_native::{Sites, SitesError};
 
+use super::binaries::Binaries;
 use super::config::Config;
 use super::programs::Declared;
 use super::tree::{Packed, Tree, absolute, is_same_file};
@@ -15,7 +16,7 @@ use crate::bundle::{
     AS_ROOT, Additions, BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch,
     Manifest, REPLAY_LIBRARY, SYSTEM_FOLDERS, Transport, WORKER,
 };
-use crate::comparing::CHECKED_LIBRARIES;
+use crate::comparing::{CHECKED_LIBRARIES, CHECKED_LIBRARY};
 use crate::{Error, SiteTable};
 
 /// What servers expect of any machine. `files` can replace each.
@@ -73,12 +74,13 @@ fn pack(
     config: &Config,
     declared: &[Declared],
 ) -> Result<(Bundle, Option<String>), Error> {
-    let (mut sites, mut identities, mut programs) = (Sites::default(), Vec::new(), Vec::new());
+    let (mut binaries, mut identities, mut programs) =
+        (Binaries::default(), Vec::new(), Vec::new());
     let mut needs = Vec::new();
     for it @ Declared { path, source, .. } in declared {
         let bytes = tree.read(source)?;
         let (loader, own_sites) = inspect(source, &bytes)?;
-        sites.merge(own_sites);
+        binaries.add(source, &bytes, own_sites);
         let libraries = (!config.is_harness()).then(|| hash_libraries(&loader, source, folder));
         let program = blake3::hash(&bytes).into();
         identities.push(Identity { program, libraries: libraries.and_then(Result::ok) });
@@ -95,10 +97,12 @@ fn pack(
         tree.refuse_secret_keys()?;
     }
     for (library, bytes) in tree.files().filter(|(_, bytes)| elf::is_library(bytes)) {
-        sites.merge(read_sites(library, bytes)?.unwrap_or_default());
+        if let Some(sites) = read_sites(library, bytes)? {
+            binaries.add(library, bytes, sites);
+        }
     }
-    check_allocators(folder, config, &sites)?;
-    let warning = unlisted_allocators(config, &sites);
+    check_allocators(folder, config, &binaries.sites)?;
+    let warning = unlisted_allocators(config, &binaries.sites);
 
     let made_up = |bytes| Packed { source: PathBuf::new(), bytes };
     let mut entries = BTreeMap::from(SYSTEM_FOLDERS.map(|path| (path.to_string(), made_up(None))));
@@ -108,6 +112,9 @@ fn pack(
     }
     if let Some(hash) = identity.libraries {
         entries.insert(format!("{CHECKED_LIBRARIES}{}", blake3::Hash::from(hash)), made_up(None));
+    }
+    for hash in binaries.all.iter().filter_map(|it| it.library).filter(|_| !config.is_harness()) {
+        entries.insert(format!("{CHECKED_LIBRARY}{}", blake3::Hash::from(hash)), made_up(None));
     }
     for (nth, (program, Declared { path, worker, .. })) in
         programs.iter_mut().zip(declared).enumerate()
@@ -162,7 +169,9 @@ fn pack(
     };
     let bundle = Bundle {
         manifest,
-        sites: SiteTable::new(&sites),
+        sites: SiteTable::new(&binaries.sites, |it| {
+            binaries.owner(it).filter(|_| !config.is_harness())
+        }),
         benign: Default::default(),
         contents: Contents::InMemory(contents.into()),
     };

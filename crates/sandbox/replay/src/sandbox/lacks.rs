@@ -13,6 +13,8 @@ const OPTIONAL: &str = "/etc/host.conf /etc/ld.so.cache /etc/ssl/openssl.cnf /us
     /etc/hosts.allow /etc/hosts.deny /etc/nologin /run/nologin /var/run/nologin /etc/shutmsg";
 /// Beyond this many names, only the first of each kind is kept.
 const NAMES_MAX: usize = 256;
+/// A file that is sought in more folders than this is listed only by its name.
+const FOLDERS_LISTED_MAX: usize = 3;
 
 /// The library's names for things that are no files.
 pub const MEMORY: &str = "memory";
@@ -100,6 +102,23 @@ pub fn note(lacks: &mut Lacks, name: String, lack: Lack) {
 /// The names that were missed in this way, or in a stronger one.
 pub fn at_least(lacks: &Lacks, least: Lack) -> Vec<&str> {
     lacks.iter().filter(|it| *it.1 >= least).map(|it| it.0.as_str()).collect()
+}
+
+/// Lists missing files for people. A loader seeks one library in dozens of folders, and asks about those too.
+pub fn list_files(paths: &[&str]) -> String {
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    let has_child =
+        |path: &str| paths.iter().any(|it| Path::new(it).parent() == Some(path.as_ref()));
+    for path in paths.iter().filter(|it| !has_child(it)) {
+        by_name.entry(path.rsplit('/').next().unwrap_or(path)).or_default().push(*path);
+    }
+    let describe = |(name, paths): (&str, Vec<&str>)| match paths.len() {
+        ..=FOLDERS_LISTED_MAX => paths.join(" and "),
+        count => format!("{name} (in {count} folders)"),
+    };
+    let mut listed = Vec::from_iter(by_name.into_iter().map(describe));
+    listed.sort();
+    listed.join(" and ").escape_debug().to_string()
 }
 
 pub fn of_kind(lacks: &Lacks, kind: Lack) -> Vec<&str> {

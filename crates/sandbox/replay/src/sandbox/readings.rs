@@ -182,8 +182,7 @@ impl Sandbox {
             self.inquire(it, Ending::Usual, cpu, Shortcut::Never, |it| it.outcome_for_guard())
         };
         match self.judge_readings(request, replay, judge, |it| !self.is_lifted(it)) {
-            // A real server has other accounts and customers' files, and passes requests on to its other programs.
-            (transcript, Judged { verdict, .. }) if self.bundle().manifest.chosen().is_some() => {
+            (transcript, Judged { verdict, .. }) if self.bundle().has_more_than_a_replay() => {
                 let faults = if let Verdict::Faulted(it) = verdict { it } else { Vec::new() };
                 (transcript, Judged::new(faults, End::default()))
             }

@@ -207,15 +207,16 @@ impl Snapshot {
             return Ok(None);
         }
         // A process ignores this unless it holds the connection. A parent often keeps its copy, so children go first.
-        let processes = Vec::from_iter(watch.tasks.living().into_iter().rev().map(|it| it.0));
-        for &process in &processes {
+        let living = watch.tasks.living();
+        for &(process, _) in living.iter().rev() {
             signal(process, WAKE_SIGNAL);
             watch.settle()?;
             if watch.heard.frozen {
                 // Only the others now say when they want to wake.
                 watch.wake_all()?;
                 let alone_until_ns = watch.world.get(Word::EarliestNs)?;
-                if watch.tasks.may_await_shared_word(process) {
+                let has_child = living.iter().any(|it| it.1 == process);
+                if has_child || watch.tasks.may_await_shared_word(process) {
                     return Ok(None);
                 }
                 let others = watch.tasks.processes().into_iter().filter(|it| *it != process);

@@ -55,6 +55,8 @@ pub enum Conditions<'a> {
     Imagining(&'a [&'a str]),
     /// A server is not frozen, and the only use of the result is its `left_out`.
     Survey,
+    /// A server's replays list their calls at each fault.
+    Tracing,
 }
 
 /// How one replay went.
@@ -179,6 +181,7 @@ impl Snapshot {
             Some(Conditions::Like(request)) => request.set_conditions(&world)?,
             Some(Conditions::Imagining(names)) => world.set_imagined(names)?,
             None if bundle.harness().is_some() => world.set_date(FIXED_DATE)?,
+            Some(Conditions::Tracing) => world.set_tracing()?,
             Some(Conditions::Survey) | None => {}
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
@@ -274,6 +277,11 @@ impl Snapshot {
             maker,
             files,
         })
+    }
+
+    /// Where its files are.
+    pub(super) fn root(&self) -> &Path {
+        &self.files.unpacked.root
     }
 
     pub(super) fn opening(&self) -> Option<Opening> {

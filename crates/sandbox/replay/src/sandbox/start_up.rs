@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
+use super::lacks::{Lack, at_least, list_files};
 use super::tasks::signal;
 use super::watch::{Stop, Watch};
 use super::wire::{WAKE_SIGNAL, Word};
@@ -108,7 +109,10 @@ fn explain(watch: &Watch, stop: Stop) -> Error {
     failure(watch, why)
 }
 
-fn failure(watch: &Watch, why: String) -> Error {
+fn failure(watch: &Watch, mut why: String) -> Error {
+    if let missed @ [_, ..] = &at_least(&watch.heard.lacks, Lack::InStartUp)[..] {
+        why += &format!(". It found nothing at {}, which `files` can add", list_files(missed));
+    }
     Error::NeverListens(with_output(why, &watch.heard.output))
 }
 

@@ -14,6 +14,7 @@ use super::consent::Consent;
 use super::crashes::Crashes;
 use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
+use super::stacks::Stacks;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{
     Answer, CAN_REWIND, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_SESSIONS,
@@ -100,6 +101,7 @@ pub struct Heard {
     /// Each has the greatest extent that was reported for it.
     pub faults: Vec<Fault>,
     pub crashes: Crashes,
+    pub stacks: Stacks,
     /// What `faults` held when a harness first used bytes from outside an object, if it has changed since.
     pub certain_faults: Option<Vec<Fault>>,
     /// Whether some record was not a fault at all.
@@ -453,7 +455,11 @@ impl Watch {
         if matches!(kind, Kind::Fault | Kind::Crashing) && id != 0 {
             self.heard.certain_faults.get_or_insert_with(|| self.heard.faults.clone());
         }
+        if matches!(kind, Kind::Fault | Kind::Crashing) {
+            Fault::decode(&fault).into_iter().for_each(|it| self.heard.stacks.add_fault(it.name));
+        }
         match (kind, descriptor) {
+            (Kind::Call, _) => self.heard.stacks.add_call(text, id),
             (Kind::Fault, _) => {
                 self.heard.answer = Answer::decode(number).filter(|_| number != 0);
                 return self.hear_fault(Fault::decode(&fault), number != 0);

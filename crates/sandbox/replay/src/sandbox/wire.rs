@@ -58,6 +58,7 @@ pub enum Kind {
     NoHandshake = 40,
     Output,
     Resumed,
+    Call,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -300,6 +301,12 @@ impl World {
     pub fn set_rehearsed(&self) -> io::Result<()> {
         const HAS_BACK_ENDS_BYTE: u64 = 6;
         self.0.write_all_at(&[1], Word::ModeAndGuess as u64 * 8 + HAS_BACK_ENDS_BYTE)
+    }
+
+    /// Has the replays of this start-up list their calls at each fault.
+    pub fn set_tracing(&self) -> io::Result<()> {
+        const TRACES_BYTE: u64 = 5;
+        self.0.write_all_at(&[1], Word::ModeAndGuess as u64 * 8 + TRACES_BYTE)
     }
 
     /// Sets the date at which the program started, in seconds.

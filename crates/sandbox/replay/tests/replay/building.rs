@@ -199,6 +199,21 @@ fn mistakes_get_clear_errors() {
 }
 
 #[test]
+fn a_start_up_that_fails_says_briefly_what_it_has_missed() {
+    let source = "#include <dlfcn.h>\n#include <fcntl.h>
+        int main(void) { return open(\"/etc/depot.conf\", 0) < 0 && !dlopen(\"libabsent.so\", RTLD_NOW); }";
+    let service = Service::new("", "").with("main.c", source);
+    fs::remove_file(service.path().join("server")).unwrap();
+    compile(service.path(), &["main.c", "-o", "server"]);
+    let error = service.build().err().unwrap().to_string();
+    let listed = "It found nothing at /etc/depot.conf and libabsent.so (in ";
+    assert!(
+        error.contains(listed) && error.contains(" folders), which `files` can add"),
+        "{error}"
+    );
+}
+
+#[test]
 fn a_server_that_leaves_a_port_to_another_program_is_refused() {
     let source = "#include \"server.h\"
         int main(int count, char **words) {

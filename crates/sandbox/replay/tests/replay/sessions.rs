@@ -50,7 +50,9 @@ fn a_word_goes_though_it_spares_the_session_a_question() {
 
 #[test]
 fn a_word_goes_however_the_session_reaches_a_helper() {
-    for (way, has_session) in [("timer", true), ("pipe", true), ("futex", false), ("lock", false)] {
+    for (way, has_session) in
+        [("timer", true), ("pipe", true), ("futex", false), ("lock", false), ("child", false)]
+    {
         let (found, rewound) = evidence(way, "open boom cached\n");
         assert!(
             !found.contains("cached") && (rewound > 0) == has_session,

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <signal.h>
 #include <sys/file.h>
+#include <sys/wait.h>
 
 enum { LINE_BYTES = 256 };
 
@@ -51,6 +52,7 @@ static bool look_up(int client) {
     if (!strcmp(way, "timer")) return board->has_answered;
     if (!strcmp(way, "futex")) return !sem_post(&board->question) && !sem_wait(&board->answer);
     if (!strcmp(way, "lock")) return flock(open("config", O_RDONLY), LOCK_EX | LOCK_NB) < 0;
+    if (!strcmp(way, "child")) return waitpid(-1, NULL, WNOHANG) == 0;
     if (strcmp(way, "pipe") != 0) return ask_monitor("look it up"), true;
     struct pollfd waits[] = {{answers[0], POLLIN, 0}, {client, POLLRDHUP, 0}};
     return dprintf(questions[1], "?") == 1 && poll(waits, 2, -1) > 0 && waits[0].revents;
@@ -65,6 +67,7 @@ static bool is_fresh(void) {
 }
 
 static _Noreturn void run_session(int client) {
+    if (!strcmp(way, "child") && fork() == 0) close(client), pause();
     for (char line[LINE_BYTES]; read_line(client, line); dprintf(client, "done\n")) {
         if (!strncmp(line, "tell ", 5)) ask_monitor(line + 5);
         if (!strncmp(line, "open ", 5) && !strstr(line, "cached") && !look_up(client)) exit(0);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
 use cordon_ledger::{BuildId, Command, HostId};
+use cordon_native::BugName;
 
 use crate::client::evidence::load_program;
 use crate::client::session::Session;
@@ -31,8 +32,12 @@ pub(super) fn check(session: &mut Session, command: &Command) -> Result<()> {
         return Ok(());
     };
     match command {
-        Command::Retire { .. } => ensure_unused(session, &service, |_| true).map(drop),
+        Command::Retire { .. } => {
+            warn_of_loans(session, &service, |_| true);
+            ensure_unused(session, &service, |_| true).map(drop)
+        }
         Command::RetireBuilds(builds) => {
+            warn_of_loans(session, &service, |it| builds.contains(&it));
             let next = services.enrolled(&service).map(|it| it.0).find(|it| !builds.contains(it));
             if let Some(next) = next
                 && next != newest(session, &service)?
@@ -50,6 +55,36 @@ pub(super) fn check(session: &mut Session, command: &Command) -> Result<()> {
             running.into_iter().try_for_each(|it| ensure_told_apart(session, it, builds))
         }
         _ => Ok(()),
+    }
+}
+
+/// Other services enforce the signature of a library's bug only while this one has a build with that library.
+fn warn_of_loans(session: &mut Session, service: &str, is_retired: impl Fn(BuildId) -> bool) {
+    let services = session.chain().shared_services();
+    let Some(own) = services.get(service).filter(|_| services.iter().nth(1).is_some()) else {
+        return;
+    };
+    let rulings = services.rulings(own.active);
+    let in_force = rulings.iter().filter(|it| !it.1.is_revoked);
+    let in_force =
+        Vec::from_iter(in_force.filter_map(|it| Some((BugName::from_id(*it.0)?, it.1.entry))));
+    let [mut lost, mut kept] = [const { BTreeSet::new() }; 2];
+    for (build, _) in services.enrolled(service).filter(|_| !in_force.is_empty()) {
+        let program = load_program(session, build).ok().filter(|it| it.takes_transcripts());
+        let Some(bundle) = program.as_ref().and_then(|it| Some(it.native()?.bundle())) else {
+            continue;
+        };
+        let loan = |&(name, entry): &(BugName, _)| {
+            Some((entry, bundle.library_at_fault(name)?, bundle.sites().binary_of(name.site)?.name))
+        };
+        if is_retired(build) { &mut lost } else { &mut kept }
+            .extend(in_force.iter().filter_map(loan));
+    }
+    for (entry, _, library) in lost.difference(&kept) {
+        eprintln!(
+            "warning: entry {entry} will no longer protect any other service that has this {library}, \
+             until an attack on that service is detected"
+        );
     }
 }
 

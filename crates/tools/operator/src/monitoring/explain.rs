@@ -133,6 +133,7 @@ pub(crate) fn explain_request(
         // Show where this request trips the bug, which may differ from where the captured input
         // did.
         let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
+        let faults = with_first_stack(&program, &evidence, faults);
         entries.push(Explained { faults, ..explained_entry(session, index)? });
     }
     let mut unordered = Vec::new();
@@ -140,6 +141,7 @@ pub(crate) fn explain_request(
         let bug = row.signature.bug;
         if names.contains(&bug) {
             let faults = faults.extract_if(.., |fault| fault.bug == bug).collect();
+            let faults = with_first_stack(&program, &evidence, faults);
             unordered.push(Explained { faults, ..explained_unordered(session, row)? });
         }
     }
@@ -211,7 +213,22 @@ fn faults_of(program: &Program, evidence: &[u8], bug: BugId) -> Result<Vec<Fault
     faults.retain(|fault| fault.bug == bug);
     // The bug may lie behind a write that is revoked.
     faults.extend(faults.is_empty().then(|| program.fault(evidence, bug)).flatten());
-    Ok(faults)
+    Ok(with_first_stack(program, evidence, faults))
+}
+
+fn with_first_stack(program: &Program, evidence: &[u8], faults: Vec<Fault>) -> Vec<Fault> {
+    let mut faults = faults.into_iter();
+    faults.next().map(|it| program.with_stack(evidence, it)).into_iter().chain(faults).collect()
+}
+
+fn write_fault(f: &mut fmt::Formatter, fault: &Fault) -> fmt::Result {
+    writeln!(f, "  fault      {fault}")?;
+    if let Some(binary) = &fault.binary {
+        let package = fault.package.as_ref().map(|it| format!(", from the package {it}"));
+        writeln!(f, "  in         {binary}{}", package.unwrap_or_default())?;
+    }
+    let labels = std::iter::once("stack").chain(std::iter::repeat(""));
+    labels.zip(&fault.stack).try_for_each(|(label, call)| writeln!(f, "  {label:10} {call}"))
 }
 
 impl fmt::Display for Explanation {
@@ -219,7 +236,7 @@ impl fmt::Display for Explanation {
         self.verdict.map_or(Ok(()), |verdict| writeln!(f, "verdict: {verdict}"))?;
         for Explained { row, faults, reporters, names } in &self.entries {
             writeln!(f, "entry {}", row.to_string().trim())?;
-            faults.iter().try_for_each(|fault| writeln!(f, "  fault      {fault}"))?;
+            faults.iter().try_for_each(|fault| write_fault(f, fault))?;
             match (row.state, reporters.as_slice()) {
                 (None, _) => {}
                 (_, []) => writeln!(f, "  no host that answers has the evidence")?,
@@ -229,7 +246,7 @@ impl fmt::Display for Explanation {
         }
         for Explained { row, faults, reporters, names } in &self.unordered {
             writeln!(f, "confirmed  {row}")?;
-            faults.iter().try_for_each(|fault| writeln!(f, "  fault      {fault}"))?;
+            faults.iter().try_for_each(|fault| write_fault(f, fault))?;
             writeln!(f, "  reporters  {}", names.all(reporters))?;
             writeln!(f, "  signers    {}", names.all(&row.signers))?;
         }

@@ -14,7 +14,7 @@ use super::config::Config;
 use crate::bundle::{AS_ROOT, EarlySnapshot, Entry, Transport};
 use crate::sandbox::{
     BACK_END, BENIGN_PROCESSOR, Conditions, Entrance, Jail, Lack, Outcome, Snapshot, Stop,
-    TOLERATED_MAX, at_least, entrances, is_known, lesson, with_output,
+    TOLERATED_MAX, at_least, entrances, is_known, lesson, list_files, with_output,
 };
 use crate::{Bundle, Error};
 use visit::Visit;
@@ -213,7 +213,7 @@ impl Lessons {
             format!(
                 "start-up looks for {}, which is not in `files`, and finds nothing. If your servers have it, \
                  add it to `files`, or replays will differ from them. If not, add its folder there, as an empty one",
-                lacks.join(" and ").escape_debug()
+                list_files(&lacks)
             )
         }));
 
