@@ -1234,4 +1234,4 @@ A second reader read these diffs, and did not run them.
 | `hosts_that_wait_for_a_core_repair_more_slowly` asserted the pause between repairs, which is gone. It now asserts that a silent committee costs a host 60 messages in 10 s at most, and a slow host no more than a quick one | **Changed with the rule that it tested.** Not yet second-read |
 | `crowded.rs` is new, and the host tests' world has a shared core for it. The simulator's `globe` has a trial `rest`, and logs what the crowd sends | They only add |
 | The simulator's seed 35000000004 failed once the random stream had moved: "h5 enforces bug 1 again, on a certificate from before its revocation". The trace shows that h5 completed a new certificate, at a later height, with a seal that it had yet to send. The checker allowed for that in the line before, and not in this one. It now also counts the height of the host's own newest certificate | **Changed after it failed.** Not yet second-read |
-| `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in two of them | Stricter |
+| `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in four of them | Stricter |

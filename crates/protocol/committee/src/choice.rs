@@ -5,7 +5,7 @@
 //! itself, by rules that make the proposals equal. A round in which they differ is *split*.
 //!
 //! - **Round 0:** a member proposes its pool, without the acceptances and joins that can wait. The
-//!   round itself waits 200 ms after the first signature was pooled (`Pool::signatures_wait`).
+//!   round itself waits 200 ms after the first signature was pooled, unless that is a lone one (`Pool::signatures_wait`).
 //! - **Later rounds:** it proposes the batch of the highest polka, if there is one, and otherwise the
 //!   union of what the earlier rounds proposed. New candidates stay out of the union, so a stream of
 //!   them cannot keep members apart, and a traitor must spend a fresh, true bug to split one round.

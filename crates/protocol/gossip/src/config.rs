@@ -258,6 +258,10 @@ pub const CERTIFICATE_CLAIMS_MAX: usize = 96;
 /// a newer one.
 pub const ASK_CERTIFICATE_AGAIN: Time = Time::from_millis(100);
 
+/// A host offers its newest certificate to a peer that has missed it for this long, which is the deadline. A host that
+/// is looking ahead would enforce an older one even if its signatures have been revoked since.
+pub const CERTIFICATE_NEWS_FOR: Time = Time::from_secs(2);
+
 /// This many certificates may wait unchecked while the host reads its socket. If another arrives,
 /// the newest is checked at once.
 pub const WAITING_CERTIFICATES_MAX: usize = 8;

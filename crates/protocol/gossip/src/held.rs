@@ -63,7 +63,7 @@ impl Held {
         out.extend(self.certificate.take().map(|(leaves, it)| Output::Send(leaves, it)));
     }
 
-    /// The leaves have been sent a newer one.
+    /// The leaves have been sent a newer one, or this one is no news any more.
     pub fn forget_certificate(&mut self) {
         self.certificate = None;
     }

@@ -125,6 +125,11 @@ impl Claims {
         self.reports(signature).count() >= cx.chain.committee().weak_quorum()
     }
 
+    /// Whether a detector has claimed any other signature `since` this time.
+    pub fn has_other(&self, since: Time, signature: Signature) -> bool {
+        self.notes.iter().rev().take_while(|it| since <= it.0).any(|it| it.1 != signature)
+    }
+
     /// Returns the claimants whose inputs this member has asked for, and no longer needs.
     pub fn take_awaited(&mut self, signature: Signature) -> Vec<HostId> {
         let claimants = self.claimants.range_mut(all_hosts(signature));

@@ -94,6 +94,14 @@ impl Member {
         }
     }
 
+    /// Starts the block of a lone signature, if the host knows of no other that could share it. The sooner that block
+    /// follows the certificate, the fewer pulses name the certificate, and most hosts need it for nothing else.
+    pub fn order_at_once(&mut self, cx: Context) {
+        if self.vouching.waiting() == 0 {
+            self.pool.end_signatures_wait(cx);
+        }
+    }
+
     /// Puts the signature in the pool, with its candidate if this member has staged one.
     pub(super) fn take_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) {
         let signature = voucher.signature();

@@ -337,6 +337,10 @@ impl Pool {
         self.due(cx).any(|entry| self.checked[entry].since.next() < cx.chain.height())
     }
 
+    pub fn end_signatures_wait(&mut self, cx: Context) {
+        self.signatures_due = self.signatures_due.min(Some(cx.now));
+    }
+
     /// Until when round 0 should wait, if it should. It waits only while the pool does not fill a block
     /// and no other kind of entry is due. `earliest_start` is what the pacing of blocks allows.
     pub fn signatures_wait(&self, cx: Context, earliest_start: Time) -> Option<Time> {

@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use crate::backlog::Backlog;
 use crate::certificates::Certificates;
 use crate::config::{
-    FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NARROW_FLOOD, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME,
-    PUSH_BLOCKS_MAX, SEEDERS, TELLS_ALL_MEMBERS_LAG_MAX,
+    CERTIFICATE_NEWS_FOR, FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NARROW_FLOOD, NEAR_POLL_INTERVAL,
+    NEAR_POLLED, PAGE_TIME, PUSH_BLOCKS_MAX, SEEDERS, TELLS_ALL_MEMBERS_LAG_MAX,
 };
 use crate::flood::Flood;
 use crate::graft::Grafts;
@@ -39,6 +39,8 @@ pub struct Gossip {
     /// Until when the host need not ask its parent again to hold no blocks.
     hurried_until: Time,
     certificates: Certificates,
+    /// Until when the newest certificate is news.
+    news_until: Time,
     vouchers: Vouchers,
     pulses: Pulses,
     own_chains: OwnChains,
@@ -66,6 +68,7 @@ impl Gossip {
             backlog: Backlog::default(),
             hurried_until: Time::ZERO,
             certificates: Certificates::default(),
+            news_until: Time::ZERO,
             vouchers: Vouchers::new(cx),
             pulses: Pulses::default(),
             repair: Repair::new(cx, &mut rng),
@@ -140,9 +143,18 @@ impl Gossip {
             Message::Voucher(voucher) => self.on_pushed_voucher(cx, from, voucher, out),
             Message::HandBack(voucher) => out.push(Output::HandedBack(from, voucher)),
             Message::DoNotHold if self.overlay.leaves.contains(&from) => {
+                if self.news_until <= cx.now {
+                    self.held.forget_certificate();
+                }
                 self.held.hurry(cx.now, from, out)
             }
-            Message::Foster if self.overlay.may_graft(from) => self.grafts.foster(cx.now, from),
+            Message::Foster if self.overlay.may_graft(from) => {
+                let is_new = !self.grafts.granted(cx.now).contains(&from);
+                out.extend(
+                    (is_new && cx.now < self.news_until).then_some(Output::ServeCertificate(from)),
+                );
+                self.grafts.foster(cx.now, from)
+            }
             Message::DoNotHold | Message::Foster => {}
             Message::PullCertificate => out.push(Output::ServeCertificate(from)),
             Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
@@ -450,6 +462,7 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) {
         let Some(newest) = cx.confirmed.newest(cx.chain) else { return };
+        self.news_until = cx.now + CERTIFICATE_NEWS_FOR;
         let mut to = self.push_targets(cx, from);
         for &peer in to.iter().chain(&from) {
             self.certificates.note_peer_has(cx, &self.overlay, peer, newest.sequence());

@@ -75,7 +75,7 @@ fn a_certificate_is_flooded_narrowly_where_the_tree_works() {
 
 /// The bugs fall on five phases of the pulse, and the certificate comes only if a beat falls between it and its block.
 #[test]
-fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_one_block_and_often_no_certificate()
+fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_one_block_and_seldom_a_certificate()
 {
     let mut world = World::start(&genesis(1200, HOUR), |_| true);
     world.outbreak(&input(1, 1, 100));
@@ -91,7 +91,7 @@ fn a_lone_signature_brings_most_hosts_two_copies_of_its_voucher_one_block_and_of
         received[received.len() / 2] - 4
     });
     medians.sort_unstable();
-    assert!(medians[..2] == [3, 3] && medians[4] <= 4, "{medians:?}, besides four pulses");
+    assert!(medians[..4] == [3; 4] && medians[4] <= 4, "{medians:?}, besides four pulses");
 }
 
 /// No graft has warned the hosts, and the next pulse would come too late.

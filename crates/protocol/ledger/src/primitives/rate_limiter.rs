@@ -26,6 +26,11 @@ impl RateLimiter {
         self.paid_at = self.paid_at.max(now) + cost;
     }
 
+    /// Gives up what has been saved for a burst.
+    pub fn forfeit_burst(&mut self, now: Time) {
+        self.paid_at = self.paid_at.max(now + self.burst);
+    }
+
     /// Returns whether work is allowed now, and charges `cost` if it is.
     pub fn admit(&mut self, now: Time, cost: Time) -> bool {
         let allowed = self.allowed_from() <= now;
