@@ -1,6 +1,6 @@
 # What a dormant server pays
 
-By default a dormant server keeps its pools' stand-ins and all its resume points, and so misses the targets of 0.97 for nginx, 0.98 for Redis and five times the plain size. Each can be dropped by an option of `cordon cc`. Both are off, because each leaves something unchecked that is checked today.
+A dormant server keeps its pools' stand-ins and all its resume points, and so misses the targets of 0.97 for nginx, 0.98 for Redis and five times the plain size. Each could be dropped by an option of `cordon cc`. Both options are deleted, because each left something unchecked, and 10f9e236 has their code.
 
 ## How we counted
 
@@ -54,7 +54,10 @@ Dormant functions have no links, so their change shows the registers by themselv
 
 A first version made the frame of a deep recursion 16 bytes larger, and the corpus of correct programs failed. With fewer blocks in the function, the back end kept the frame's address in a register. It is now worked out afresh.
 
-`-fcordon-few-resumes` is deleted, and is in the history at 10f9e236. Quiet copies need the resumed ones anyway, so it no longer saved a third of the program, and it still left a first attack unchecked.
+## Why the two options are gone
+
+- **`-fcordon-few-resumes`.** Quiet copies need the resumed ones anyway, so it saved 4% of the program and not a third. It still left a first attack unchecked.
+- **`-fcordon-bare-pools`** saved 6,000 of dormant nginx's 11,000 extra instructions. But a pool's block then had no margins, so a short read showed its neighbour's bytes, and no signature can stop that. Plain code could not have cleared such a block for [a signature of unwritten bytes](new-kinds-of-fault.md#unwritten-bytes) either.
 
 ## Why resume points stay
 

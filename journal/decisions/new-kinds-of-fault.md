@@ -59,6 +59,7 @@ A client who knew the word could have a correct server echo it. So each process 
 At first the origin was mixed with the key, so about one filler in 64 had a zero byte, which ends a text. That is probably why the test failed once: its echo would be cut short, and really have unwritten bytes. Every byte now has its top bit set.
 
 The signature names the allocation, and makes its blocks start as zeros. It drops nobody, and `check` ignores it. A replay goes on filling those blocks, so that the evidence still holds.
+Since it stops nothing, it needs no check and no undo log. A server that has only such signatures stays in its plain code, and only its allocator takes the armed path.
 
 **Its risk is elsewhere.** A program that counts on fresh memory being zero may crash once that is filled, on a detector and in every replay. That crash would be signed.
 

@@ -1212,7 +1212,7 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | The replay tests' command `abort` first closes a bad descriptor. A bare abort is now a fault, and those tests want an ending that is none | To be read |
 | A crash in an unchecked library must be named after the line of its own call, where it had to have no name | To be read |
-| Four known-bugs cases compile with no option, and the test of the options for speed lacks `-fcordon-few-resumes`, which is gone | To be read |
+| Four known-bugs cases compile with no option, and the test of the two options for dormant speed is gone with them | To be read |
 
 ## Sessions' snapshots
 

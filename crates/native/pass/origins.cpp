@@ -327,12 +327,6 @@ void guardPoolHooks(Function &function) {
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
         auto *call = dyn_cast<CallInst>(instruction);
         if (!call || !is_contained({StringRef(PoolHook), StringRef(TakeHook)}, call->getCalledOperand()->getName())) continue;
-        // `-fcordon-bare-pools` is described in compiler/src/switches.rs.
-        if (getenv("CORDON_BARE_POOLS") && call->getCalledOperand()->getName() == PoolHook) {
-            call->replaceAllUsesWith(call->getArgOperand(0));
-            call->eraseFromParent();
-            continue;
-        }
         BasicBlock *before = call->getParent();
         Instruction *place = runtime.ifPresent(call);
         if (place == call) continue;

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 6] = [
+const SWITCHES: [(&str, (&str, &str)); 5] = [
     // A failed assertion ends the server, and gets no signature. This is off because any client could then end it again and again.
     // Turn it on if the assertions guard data in memory against damage. See `journal/decisions/aborts-and-library-crashes.md`.
     ("-fcordon-no-aborts", ("CORDON_NO_ABORTS", "")),
@@ -23,10 +23,6 @@ const SWITCHES: [(&str, (&str, &str)); 6] = [
     // that halves a server's speed. Turn it on where size matters more, or to compare the two levels. See
     // `journal/decisions/quiet-level.md`.
     ("-fcordon-always-alert", ("CORDON_ALWAYS_ALERT", "")),
-    // Plain code gives a pool's blocks no stand-ins, which are two thirds of what a dormant nginx pays. This is off because
-    // a block that is older than its signature then has no bounds, and no pool block of plain code has margins for a short
-    // read. Turn it on if pools last for one request. See `journal/decisions/dormant-cost.md`.
-    ("-fcordon-bare-pools", ("CORDON_BARE_POOLS", "")),
 ];
 
 /// Takes these options out of a command line, and returns the value or the absence of each variable. A later entry

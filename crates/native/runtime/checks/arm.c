@@ -21,7 +21,7 @@ static bool older_blocks_need_marks;
 uint32_t cordon_next_named(const struct cordon_unit *unit, uint32_t at) {
     for (; at < unit->site_count; at++) {
         unsigned low = unit->short_keys[at];
-        if (UNLIKELY(cordon_short_keys[low / 64] >> low % 64 & 1) && roles_of(unit->sites[at].key)) break;
+        if (UNLIKELY(cordon_short_keys[low / 64] >> low % 64 & 1) && roles_of(unit->sites[at].key) & ~NAMED_FOR_UNWRITTEN) break;
     }
     return at;
 }
@@ -39,7 +39,8 @@ static unsigned needs_of(const struct cordon_unit *unit) {
     }
     for (uint32_t at = 0; at < unit->origin_count; at++) {
         const unsigned roles = roles_of(unit->origins[at]);
-        mode |= (roles ? ARMED : 0) | (roles & NAMED_FOR_FREED ? MAY_HOLD_LONG : 0);
+        mode |= roles & ~NAMED_FOR_UNWRITTEN ? ARMED : 0;
+        mode |= (roles & NAMED_FOR_FREED ? MAY_HOLD_LONG : 0) | (roles & NAMED_FOR_UNWRITTEN ? CLEARS_BLOCKS : 0);
     }
     for (uint32_t at = 0; at < unit->global_count; at++) mode |= roles_of(unit->globals[at].key) ? ARMED : 0;
     return mode;
@@ -105,7 +106,7 @@ static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
 }
 
 static void enter_mode(unsigned mode) {
-    if (!mode) cordon_undo_arming(false);
+    if (!(mode & ARMED)) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
     cordon_origin_roles[HELD_ANNEX_ORIGIN] = NAMED_FOR_FREED;
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_origins(unit, mode);
@@ -124,8 +125,8 @@ static void enter_mode(unsigned mode) {
     older_blocks_need_marks = false;
     cordon_watch_variables();
     cordon_levels_reset();
-    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode != 0;
-    if (mode) cordon_undo_arming(true);
+    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode & ARMED;
+    if (mode & ARMED) cordon_undo_arming(true);
 }
 
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {
@@ -140,7 +141,7 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
     unlock(&cordon_units_lock);
 }
 
-bool cordon_is_armed(void) { return cordon_mode; }
+bool cordon_is_armed(void) { return cordon_mode & ARMED; }
 
 void cordon_go_on_marking(void) {
     if (cordon_is_arming) return;
@@ -187,7 +188,7 @@ void cordon_unit_added(struct cordon_unit *unit) {
         arm_origins(unit, mode);
         arm_unit(unit, mode);
         older_blocks_need_marks = false;
-        *unit->armed = true;
+        *unit->armed = mode & ARMED;
         cordon_levels_reset();
     }
     unlock(&cordon_units_lock);

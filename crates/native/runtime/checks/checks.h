@@ -264,6 +264,7 @@ uint64_t cordon_site_of_use(const struct cordon_site *site, const char *block);
 /* ---- arm.c */
 
 enum mode {
+    /* Functions run their copies. Without this, only the allocator acts on a signature. */
     ARMED = 1,
     WATCHES_EVERYTHING = 2,
     /* A named site may be given any object, so every pool block and every variable needs known bounds. */
@@ -274,6 +275,8 @@ enum mode {
     SCOPES_EVERYTHING = 16,
     /* Some origin is, or may become, one that `is_held_long`. */
     MAY_HOLD_LONG = 32,
+    /* Some origin's blocks start as zeros. That stops no request, so it needs no check and no undo log. */
+    CLEARS_BLOCKS = 64,
 };
 extern volatile uint8_t cordon_mode;
 

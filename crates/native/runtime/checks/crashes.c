@@ -63,7 +63,7 @@ static uint64_t digest_of(const greg_t *registers) {
 /* A program may fault on purpose, and recover in its handler. So unless a signature names the site, the fault is
  * raised only once the signal is about to end the process. */
 void cordon_check_crash(int number, const void *context, bool is_fatal) {
-    if (!cordon_mode) return;
+    if (!cordon_is_armed()) return;
     if (context && !is_told) {
         if (number == SIGSEGV && !is_foreseen) pending = refused_access(registers_of(context));
         registers_at_crash = digest_of(registers_of(context));

@@ -17,7 +17,7 @@ void cordon_unit_checks_aborts(void) { checks_aborts = true; }
 
 /* A call that succeeds may leave anything in `errno`. So after input, it says whether a call has failed since. */
 void cordon_check_new_work(bool has_input) {
-    if (!checks_aborts || !cordon_mode) return;
+    if (!checks_aborts || !cordon_is_armed()) return;
     giving_up = NULL;
     if (has_input) errno = 0;
 }

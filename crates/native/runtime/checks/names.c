@@ -36,7 +36,7 @@ static void add_roles(uint64_t key, unsigned roles) {
 /* Whether a quiet process deals with every fault that the name covers. That may take only the site's own function, the allocator,
  * and the objects that levels.c follows. */
 static bool allows_quiet(const struct cordon_fault *name) {
-    if (name->kind == CORDON_BOUNDS || name->kind == CORDON_FREED || name->kind == CORDON_UNWRITTEN) return true;
+    if (name->kind == CORDON_BOUNDS || name->kind == CORDON_FREED) return true;
     return !name->object && (name->kind == CORDON_WILD || name->kind == CORDON_DIVISION);
 }
 
@@ -47,9 +47,12 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count) {
                          : name->kind == CORDON_FREED ? NAMED_FOR_FREED
                                                       : 0;
         make_room(3);
+        if (name->kind == CORDON_UNWRITTEN) {
+            add_roles(name->object, NAMED_FOR_UNWRITTEN);
+            continue;
+        }
         add_roles(name->site, NAMED_SITE | roles << SITE_ROLES_SHIFT);
         if (name->kind == CORDON_WILD) add_roles(name->site, SITE_OF_WILD);
-        if (name->kind == CORDON_UNWRITTEN) add_roles(name->object, NAMED_FOR_UNWRITTEN);
         if (name->kind == CORDON_STALE) add_roles(name->site, SITE_OF_STALE);
         if (name->kind == CORDON_BOUNDS && name->object) add_roles(pair_key(name->site, name->object), NAMED_TOGETHER);
         add_roles(name->object, NAMED_OBJECT | roles | (name->kind == CORDON_STALE ? NAMED_FOR_STALE : 0));

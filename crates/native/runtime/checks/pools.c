@@ -199,7 +199,7 @@ FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
  * is named after the block's origin. */
 static void judge_second_free(const char *block) {
     struct object freed;
-    if (!cordon_mode || !cordon_find_block(block, &freed) || freed.start != block || freed.state == BLOCK_LIVE || !freed.key) return;
+    if (!cordon_is_armed() || !cordon_find_block(block, &freed) || freed.start != block || freed.state == BLOCK_LIVE || !freed.key) return;
     cordon_raise((struct cordon_fault){.kind = CORDON_FREED, .site = freed.key, .object = freed.key, .write = true}, false);
 }
 

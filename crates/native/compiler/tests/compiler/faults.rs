@@ -341,10 +341,19 @@ fn containment_that_rests_starts_again_when_a_library_with_a_named_site_is_loade
 }
 
 #[test]
-fn bare_pools_miss_no_bug_in_a_program_that_starts_armed() {
-    let program = Program::build("-O2 -fcordon-bare-pools bugs.c allocators.c");
-    let source = source("bugs.c");
-    for case in program.cases().iter().filter(|it| !source.contains(&format!("LATE_CASE({it})"))) {
-        assert_eq!(format!("{:?}", program.name_of(case).class), expected(&source, case)[0]);
-    }
+fn a_signature_for_unwritten_bytes_leaves_the_program_in_its_plain_code() {
+    let folder = Folder::new();
+    folder.write(
+        "clears.c",
+        r#"#include "cordon_runtime.h"
+        #include "probe.h"
+        CASE(overruns) { ((volatile char *)malloc(8))[number(8)] = 1; }
+        CASE(is_dormant) { EXPECT(!cordon_is_armed()); }
+        CASE(is_armed) { EXPECT(cordon_is_armed()); }"#,
+    );
+    let program = folder.build(&format!("-O2 clears.c {INCLUDE}"));
+    let object = program.name_of("overruns").object;
+    let name = |class| Armed::For(BugName { class, site: object, object });
+    assert!(program.passes("is_dormant", name(Class::Unwritten)));
+    assert!(program.passes("is_armed", name(Class::Bounds)));
 }
