@@ -11,6 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::confine::{STACK_BYTES, STACK_BYTES_MAX};
 use super::consent::Consent;
+use super::cores;
 use super::crashes::Crashes;
 use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
@@ -38,6 +39,8 @@ const STARVED_CHECK_INTERVAL: Duration = Duration::from_millis(16);
 const START_UP_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// A rewinder's trial is usually ready well before its first check.
 const SET_UP_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// A server that is still not idle after it has been given so many turns may be waiting for a disk or another core.
+const TURNS_MAX: usize = 32;
 /// Files cost more to measure, so only one check in this many includes them.
 const CHECKS_PER_FILE_CHECK: u64 = 16;
 /// A run has hung after this many times its budget, and [`BACKSTOP_MIN`] more. Time that it or the
@@ -270,10 +273,13 @@ impl Watch {
 
     /// Returns once every thread sleeps, and nothing waits for the supervisor.
     pub fn settle(&mut self) -> Result<(), Stop> {
-        let began = Instant::now();
+        let (began, mut turns) = (Instant::now(), 0..TURNS_MAX);
         loop {
-            // A short sleep beats yielding, which on a busy host gives away a whole time slice.
-            let patience = (began.elapsed() / 8).clamp(Duration::from_micros(1), self.interval);
+            let patience =
+                match turns.next().is_some() && cores::give_way(|| self.tasks.known_time()) {
+                    true => Duration::ZERO,
+                    false => (began.elapsed() / 8).clamp(Duration::from_micros(1), self.interval),
+                };
             let idle =
                 !self.serve(patience)? && self.tasks.is_idle() && !self.serve(Duration::ZERO)?;
             self.check_budget_if_due()?;
