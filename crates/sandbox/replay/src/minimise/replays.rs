@@ -105,6 +105,7 @@ impl<'a> Replays<'a> {
         is_wanted: IsWanted<'a>,
         search: impl FnOnce(&Self, &dyn Fn(&Shown)) -> T,
     ) -> T {
+        sandbox.trials().forget_old();
         let ((took, players, rewinders, recent, sample, lottery, outlasted), began) =
             (Default::default(), Instant::now());
         let replays = Self {

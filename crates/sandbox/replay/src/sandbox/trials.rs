@@ -9,10 +9,12 @@ use cordon_native::{Abstention, BugName, Fault, Transcript, Verdict};
 
 use super::player::{Ending, Progress};
 
-/// When this many are remembered, the older half are forgotten.
-const REMEMBERED_MAX: usize = 2048;
-/// Remembering takes memory for each fault, and for each event that was answered.
+/// When this many are remembered, the older half are forgotten. A patient search must find all of a hasty one's.
+const REMEMBERED_MAX: usize = 16 << 10;
+/// Remembering takes memory for each fault, and for each event that was answered. Only a few may have many of those.
 const DETAILS_MAX: usize = 1024;
+const DETAILED_MAX: usize = 2048;
+const FEW_DETAILS_MAX: usize = 32;
 /// A replay is remembered for this long.
 const AGE_MAX: Duration = Duration::from_secs(10);
 
@@ -76,18 +78,26 @@ impl Trials {
         (trips(Ending::Usual) || trips(Ending::Abrupt)).then_some(evidence)
     }
 
+    /// Frees the memory of those that are too old to be used.
+    pub fn forget_old(&self) {
+        let mut all = self.played.lock().unwrap_or_else(PoisonError::into_inner);
+        all.retain(|_, it| it.began.elapsed() < AGE_MAX);
+        all.shrink_to_fit();
+    }
+
     pub fn add(&self, key: TrialKey, played: &Played) {
         let mut played = played.clone();
+        let mut all = self.played.lock().unwrap_or_else(PoisonError::into_inner);
+        let details_max = if all.len() < DETAILED_MAX { DETAILS_MAX } else { FEW_DETAILS_MAX };
         match &played.verdict {
             Verdict::Faulted(faults)
-                if 4 * faults.len() + played.progress.answered.len() > DETAILS_MAX =>
+                if 4 * faults.len() + played.progress.answered.len() > details_max =>
             {
                 return;
             }
             Verdict::Faulted(_) => {}
             Verdict::Clean | Verdict::Abstained(_) => played.progress.answered = Vec::new(),
         }
-        let mut all = self.played.lock().unwrap_or_else(PoisonError::into_inner);
         if all.len() >= REMEMBERED_MAX {
             let mut times = Vec::from_iter(all.values().map(|it| it.began));
             let middle = *times.select_nth_unstable(REMEMBERED_MAX / 2).1;
