@@ -362,3 +362,6 @@ pub(crate) const ATTEMPTS_MAX: usize = 1024;
 
 /// How many addresses with one outcome an error names.
 pub(crate) const ATTEMPTS_NAMED: usize = 4;
+
+/// The module of a retired build stays in the cache for this long after it was saved, as its unpacked files do.
+pub const SPENT_MODULE_KEPT: Duration = Duration::from_secs(24 * 3600);

@@ -1,14 +1,12 @@
 //! Deletes the files of modules that the host no longer has to keep.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use cordon_ledger::{Digest, Time};
-use cordon_replay::BUNDLE_FORMAT;
 
-use crate::files::setup::module_path;
+use crate::files::setup::{is_native_module, module_path};
 use crate::limits::OLD_MODULE_KEPT;
 
 /// Since when each file has been of no use.
@@ -29,16 +27,10 @@ impl OldModules {
     }
 }
 
-fn is_native_module(path: &Path) -> bool {
-    let mut heading = [0; BUNDLE_FORMAT.len()];
-    path.extension().is_some_and(|it| it == "module")
-        && path.is_file()
-        && File::open(path).and_then(|mut it| it.read_exact(&mut heading)).is_ok()
-        && heading == BUNDLE_FORMAT
-}
-
 #[cfg(test)]
 mod tests {
+    use cordon_replay::BUNDLE_FORMAT;
+
     use super::*;
 
     #[test]

@@ -3,7 +3,7 @@
 //! The operator's commands and the lab use these too.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -185,6 +185,14 @@ pub fn module_of(built: &Built) -> Result<Module> {
 /// The path of the module `digest` in a folder of modules.
 pub fn module_path(folder: &Path, digest: Digest) -> PathBuf {
     folder.join(format!("{digest}.module"))
+}
+
+pub fn is_native_module(path: &Path) -> bool {
+    let mut heading = [0; cordon_replay::BUNDLE_FORMAT.len()];
+    path.extension().is_some_and(|it| it == "module")
+        && path.is_file()
+        && File::open(path).and_then(|mut it| it.read_exact(&mut heading)).is_ok()
+        && heading == cordon_replay::BUNDLE_FORMAT
 }
 
 /// Reads a TOML file. If the file cannot be read, the error includes `advice` on where to get it.

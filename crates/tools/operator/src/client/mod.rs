@@ -22,6 +22,7 @@ pub mod peer;
 pub mod retries;
 pub(crate) mod serving;
 pub mod session;
+pub(crate) mod spent_modules;
 pub mod survey;
 pub mod unordered;
 pub(crate) mod versions;

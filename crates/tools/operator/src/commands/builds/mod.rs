@@ -70,6 +70,7 @@ impl NativeBuild {
         let cache = &session.config().cache;
         let path = module_path(cache, module.digest);
         file::replace(&path, &bytes)?;
+        crate::client::spent_modules::sweep(cache, session.chain().services());
         let findings = Findings::on(Program::load(&path, &cache.join("code"))?);
         // Otherwise every signature would seem to be in doubt.
         let started = findings.new.native().map(|it| it.start()).transpose();
