@@ -122,6 +122,33 @@ A profile found three costs that grew with the number of builds, and that are no
 
 A neighbouring server kept 55% and 35% of its speed in the 3 s after a restart of an ordinary host and of a member, with 30 builds of 0.5 s. Other work changed its speed about as much, so the target of 90% is not shown.
 
+## Twenty outbreaks at once
+
+With a release build and four cores for the whole fleet, twenty took 5.9 s, and 23 s of processor time, of which 80% was in sandboxes. The cores were never idle.
+
+| Share of all time | Went to |
+|---|---|
+| 24% | Cold starts, mostly the kernel's clearing of 64 MB for each |
+| 20% | Forking and ending copies of those heaps |
+| 15 to 25% | The search's rewinding, which copies and compares them |
+
+All twenty detectors were on one host, which searches for two at a time, so the benchmark now also spreads them over four. A member's announced starts ran four at a time, and its allowance covered fifteen to twenty. They now run on every core, and the allowance covers twenty of half a second.
+With that, and the day's changes to the search, a debug build took 3.5 s on four hosts and 3.9 s on one, and 14 and 15 s of the four cores. We did not time the changes apart.
+A member's budget holds a sixth of 600 such builds, so twenty outbreaks cost it about seventeen starts. At 0.3 s each, that alone is 5 s of its cores. Huge pages would make starts, forks and ends cheaper, and were not tried.
+
+## Storing a file once
+
+The draft that shares pieces through a pool took only those of 4 MB or more. We listed the pieces of seven real builds: dnsmasq, Gearman, memcached, nginx, OpenSSH, OpenSSL and Redis.
+
+| | Packed, MB |
+|---|---|
+| All seven | 82 |
+| The largest file of each, which we take for the code that a deploy changes | 56 |
+| Pieces that an earlier one of the seven had too | 9 |
+| Other pieces of 4 MB or more | 0 |
+
+So the draft would share nothing there. With every piece shared, three builds of each would take about a fifth less, and their unpacked copies as much as now. That does not pay for a new format of the data folder, so a file is still stored with each build. It would pay where builds carry large assets.
+
 ## What is left
 
 - **Sandboxes end with their agent,** so an attack just after a detector's restart waits for one start-up. A sandbox ends when its channel closes, and nothing traces it. So a stopping agent could fork a process that holds the channels for ten seconds, and hands them to the next. But the unit would need `KillMode=process`, and a snapshot's twenty fields would become a format. We did not build it.

@@ -1,6 +1,6 @@
 # Warm sandboxes
 
-One budget of memory, process ids and descriptors decides which sandboxes keep running between replays. They are started one or two at a time, at a low priority, and a replay that waits for one lends it its own. A start no longer hashes the build, which a background check does each hour.
+A host keeps a sandbox running only for a service that it uses, or of which it is one of about 128 warm witnesses in its datacenter, and within one budget of memory, process ids and descriptors. Sandboxes are started one or two at a time, at a low priority, and a replay that waits for one lends it its own. A start no longer hashes the build, which a background check does each hour.
 
 ## The problem
 
@@ -79,3 +79,47 @@ So it was priority inversion, and `mkdir` was not among the calls. The slow star
 - **Hosts that share a cache take turns** for starts in the background, with half as many at once as there are cores. Members and detectors do not wait. "One or two at a time" had been a rule for each host, and a machine of the lab has hundreds.
 
 At 40,000 hosts the kernel's share before the first outbreak was 7%, against 3% in 0.3.0, with about 500 runnable threads on a machine. That fits these starts, which 0.3.0 did not make. Turns shorten the queues, and do not make the work less.
+
+## Who keeps a service warm
+
+While a fleet's builds were small, every host was a witness of every service, and started them all after each start. At 40,000 hosts [the machines were half busy](../runs/real-path-with-vouchers.md) before the first outbreak. The seventeen hosts that a detector asked could still be waiting for their turn.
+
+| Option | Verdict |
+|---|---|
+| Make the share that *holds* a build smaller | One rule less, but a few hundred known hosts could then block a service. Today any f+1 correct hosts suffice |
+| One warm set for all services | It keeps the lists independent of the service, but a host's budget holds only six large servers |
+| A fixed number, by a shuffle of the datacenter's positions | It costs no scan, but every join or departure would move all of them |
+| Warm only the witnesses of present detectors | Detectors are secret and change each hour, and any server may report |
+| **A second, lower threshold on the hash that chooses the holders, set by the datacenter's size** | Chosen. A detector's list starts with its own shuffle of those, and the search beyond 64 hosts still goes through every holder |
+
+The number is 128, so that chance never leaves a list short of its 64 near places. A datacenter of up to 128 hosts has the lists that 0.3.0 gave it. Other holders leave the build packed.
+
+| Twelve datacenters of | Hosts that start a service's sandbox, besides its users |
+|---|---|
+| 1,500 hosts in all | 100% |
+| 40,000 | 3.8% |
+| 500,000 | 0.3% |
+
+Those follow from the rule. With 512 real hosts in one datacenter and two services, the fleet ran 596 sandbox processes, where it had run 2,062. With 600 hosts on four loaded cores, lone outbreaks took no longer: the median was confirmed in 57 and 41 ms, against 41 and 60.
+In virtual time, 3,600 hosts confirm within the second on warm witnesses alone with a tenth dead or a datacenter lost, and on the others alone if every warm one is silent. That test gives a cold sandbox no cost.
+
+It has three costs.
+
+- **A host's first check or detection of a service starts its sandbox.** The lab's reporters and probes are random hosts, so each pays that. With 72 probes for an outbreak every 0.6 s among 600 hosts, four cores were overloaded before the change, and more so after it: 112 calls had no answer in 10 s, against 11.
+- **Making a list hashes each id of the datacenter.** We reckon 60 µs for 40,000 ids, and did not measure it.
+- **Liars have one set to take over.** If all 120 warm witnesses of a datacenter lie, they top each other's lists, so their junk is trusted and an honest detector's reports are not. A tester measured 1.6 and 2.1 s to confirm there, with junk of 35 and 100 ms. Under the old rule, 120 liars at the top of one detector's list made that detector take 1.2 and 1.1 s. Silence alone costs 0.26 s under either.
+
+A replay lent its priority only to a program's start-up. It could also wait for the unpacking and the namespaces, which ran at the agent's own niceness, and for a process that had been forked just as the first was raised. It now raises all of those.
+
+## What the servers lose
+
+We filled four cores with loops, each in a scheduling group of its own, and read their processor time while a member with 585 builds and 7 GB of sandboxes restarted. Other work took 6 to 13% of those cores meanwhile.
+
+| | % that the loops kept in each of the first 3 s | Afterwards |
+|---|---|---|
+| Before | 55, 58, 87 | 93 |
+| With a twentieth for chores | 41, 66, 93 | 93 |
+
+We had expected the loading of 585 builds. A profile gave that 0.5 s of a core, and **2.2 s to the kernel's freeing of the old agent's sandboxes,** on all cores at once. So a stopping agent on a busy machine now ends them one at a time, and works on meanwhile, for up to 20 s. In `many_builds.py` the loops then kept 87% before, and 93, 94, 92, 92, 89, 89, 85, 82 and 93% in each 3 s from the signal on. An agent that is killed still frees them all at once.
+
+Only a start was followed by a rest, so a nominee unpacked at full speed, and a former member stopped its sandboxes so. Every chore now earns its rest, and the share is a twentieth, which leaves room for the agent's own start. A warming member used 5.0% of four cores, where it had used up to 11.5%. It therefore takes twice as long to be warm on a busy machine.
