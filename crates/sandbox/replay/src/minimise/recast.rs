@@ -20,7 +20,7 @@ const TRIAL_PROCESSOR: Duration = Duration::from_secs(1);
 const HASTY_READS_MAX: usize = 4;
 const READS_MAX: usize = 48;
 /// A client may send its attack in one read with its login. So many places are tried inside each of the last two.
-const INNER_CUTS_MAX: usize = 128;
+const INNER_CUTS_MAX: usize = 512;
 
 fn is_client(event: &Event) -> bool {
     matches!(event, Event::Open { .. } | Event::Datagram { .. })
@@ -65,11 +65,16 @@ pub(super) fn recast(
         let first = |all: &mut dyn Iterator<Item = Vec<Event>>, shortcut| {
             all.take_while(|_| Instant::now() < until).find(|it| reproduces(it, shortcut))
         };
-        let quick = self::sessions(own.clone(), logins, Clients::Last).map(from_login_on);
+        let [quick, thorough] = [Clients::Last, clients]
+            .map(|it| self::sessions(own.clone(), logins, it).map(from_login_on));
+        let further = thorough.filter(|_| clients == Clients::Any);
         let may_be_quick = !sandbox.trials().distrusts_rewinding.load(Relaxed);
         let mut local = own.clone();
         local.retain(|it| it.note_kind() != Some(Event::ORIGIN_NOTE));
-        let found = first(&mut quick.chain([local]).filter(|_| may_be_quick), Shortcut::Alone);
+        let found = first(
+            &mut quick.chain([local]).chain(further).filter(|_| may_be_quick),
+            Shortcut::Alone,
+        );
         let mut sessions = likeliest.into_iter().chain([own]).chain(sessions);
         if let Some(events) = found.or_else(|| first(&mut sessions, Shortcut::Never)) {
             recording = Transcript { events, ..Transcript::default() };

@@ -41,6 +41,20 @@ fn trials_behind_a_login_are_rewound() {
     assert!(rewound > 0);
 }
 
+#[test]
+fn an_attack_is_found_in_one_read_with_a_long_login() {
+    let (server, request) = (accounts("0"), "open boom cached\n");
+    let rehearsed = [open(1), Event::new_note(Event::LOGIN_NOTE, &[0]), data(1, request)];
+    let Verdict::Faulted(faults) = server.sandbox.replay(&transcript(&rehearsed), CPU) else {
+        panic!()
+    };
+    let attack =
+        transcript(&[open(1), data(1, &format!("user ada {}\0{request}", "x".repeat(140)))]);
+    let deadline = Instant::now() + Duration::from_secs(3600);
+    let found = minimise(&server.sandbox, &attack, faults[0].name, Clients::Any, deadline).unwrap();
+    assert!(server.plays(&found.events));
+}
+
 /// Without that word the session waits for its monitor, which its snapshot lacks.
 #[test]
 fn a_word_goes_though_it_spares_the_session_a_question() {
