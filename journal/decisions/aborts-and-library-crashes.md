@@ -1,6 +1,6 @@
 # Failed assertions and crashes in libraries
 
-A failed assertion is a fault, which is signed and undone. A crash in an unchecked library is named after the call that led to it. Both are on by default, and `-fcordon-no-aborts` turns the first off.
+`-fcordon-aborts` makes a failed assertion a fault, which is signed and undone. A crash in an unchecked library is named after the call that led to it. Only the second is on by default.
 
 ## The problem
 
@@ -37,8 +37,8 @@ Checked code notes each call that may leave it, and a crash outside checked code
 
 Dormant code is unchanged, but for one test of a flag at each read and wait.
 
-## Why they are on
+## Why aborts are off
 
-A new kind is to be on by default only if the six examples' own test suites, and the ordinary sessions of the thirty tried servers, get no signature from it. [Both met that](new-kinds-of-fault.md#why-the-five-kinds-are-on-by-default). With both, the trials of memcached and dnsmasq passed, and none of their 400 legitimate inputs was blocked.
+A new kind is to be on by default only if the six examples' own test suites, and the ordinary sessions of the thirty tried servers, get no signature from it. Both met that, but [a signed abort can wedge a server](new-kinds-of-fault.md#which-kinds-are-on-by-default) that a crash would have healed. With both, the trials of memcached and dnsmasq passed, and none of their 400 legitimate inputs was blocked.
 
 **Test.** `testing/known-bugs/run public-32`.

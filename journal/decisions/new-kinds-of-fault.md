@@ -1,6 +1,6 @@
 # Four more kinds of fault
 
-Cordon can now check a pool that frees single blocks, a library's write past its caller's block, a copy into the next field, and unwritten bytes in a reply. The first needs lines in `service.toml`, and the others are on by default. Members reproduce each by the ordinary replay.
+Cordon can now check a pool that frees single blocks, a library's write past its caller's block, a copy into the next field, and unwritten bytes in a reply. The first needs lines in `service.toml`, the second is on by default, and the last two are options of `cordon cc`. Members reproduce each by the ordinary replay.
 
 ## The problem
 
@@ -65,9 +65,9 @@ Since it stops nothing, it needs no check and no undo log. A server that has onl
 
 **Not covered:** a buffer that the server reuses by itself, the stack, and bytes that are encoded or compressed before they are sent.
 
-## Why the five kinds are on by default
+## Which kinds are on by default
 
-A kind may be on by default only if the six examples' own test suites, and the ordinary sessions of [the thirty tried servers](../runs/twenty-servers.md), get no signature from it. Each kind was an option until the last two suites had run.
+A kind may be on by default only if the six examples' own test suites, and the ordinary sessions of [the thirty tried servers](../runs/twenty-servers.md), get no signature from it. All five met that, and e739c253 turned them on. **Three are off again,** since a tester then harmed correct clients with each.
 
 Each program below is Debian's unchanged source, compiled with these three kinds, aborts and crashes in libraries. It ran with every check armed, and each fault was noted in place of being judged. A toy with the three new bugs showed that they are noted.
 
@@ -90,13 +90,25 @@ All of these ran with the options of 10f9e236, before calls went through links. 
 
 **0.3.0 cannot read two of the classes.** Its documented upgrade compiles no server until every host has the new version, so it never meets them.
 
-| Option | Now |
+| Kind | Now |
 |---|---|
-| The two for libraries, and the one for fields | Deleted. A deliberate copy is tolerated through `benign/`, like any other fault |
-| Aborts, and unwritten bytes | Each can be turned off, for assertions that guard memory against damage, and for a program that counts on zeros |
+| A library's crash, and its overrun | On, with no option. The tester's libraries that free, resize or fill a block to its usable size got no signature |
+| Aborts | Off. A server had `assert(sessions < 8)` and a planted leak. It used to crash once and be restarted. Once that was signed, it dropped every legitimate request for good, and was called protected |
+| Fields | Off. Four of eleven idioms of working C were signed and blocked at their first request, such as one copy into two neighbouring addresses |
+| Unwritten bytes | Off. A program that counts on a fresh megabyte being zero, as the C library's is, gave wrong answers on a detector |
 | `-fcordon-end-workers` | Still off. No suite stood in its way: [it can leave a request half done](requests-that-run-on.md#ending-a-dedicated-worker), and only a server's owner knows whether it will |
 
-A harness gets none of the five, as before. Its signature makes a proxy refuse requests, and no suite has shown that to be safe.
+**Our wrong guess** was that real suites would show such harm. They hold no attack that leaves state behind, and those programs happen to lack those idioms. We reasoned about these cures, and built none.
+
+| Cure | Why not |
+|---|---|
+| Let an abort go ahead after N stops in a row | An attacker sends N + 1. A server that fails only its logins still completes other requests, so it would stay wedged |
+| Fill only the words that are not zero | A live detector would then change nothing that a program can count on. But a replay's blocks are all fresh, so it must still fill zeros, and could sign the crash that follows |
+| Sign a copy only if it leaves the field in one replay and not in the benign ones | That is what `benign/` does. The trouble is a request that it lacks |
+
+A harness does not get the two kinds for libraries. Its signature makes a proxy refuse requests, and no suite has shown that to be safe.
+
+**Of the twenty public shapes, 16 are covered by default.** The tester's scripts for public-21 to 28 pass, though public-27's right result is only a signature, and its server still ends. We did not repeat the eight that 0.3.0 covered. Those for public-29, 30 and 32 passed with their kinds on, and public-31 needs its pool listed.
 
 ## Tests
 

@@ -1206,13 +1206,12 @@ A second reader read these diffs, and did not run them.
 | The polls of a host that is catching up slow down, to 250 ms | Its time is still the one that it reports. Its guard is tested up to 250 ms later |
 | `result.json` describes the last fifty late hosts of an outbreak, and counts the rest by machine | The checks are the same |
 
-## Five kinds of fault become the default
+## Faults in libraries become the default
 
 | Change | Verdict |
 |---|---|
-| The replay tests' command `abort` first closes a bad descriptor. A bare abort is now a fault, and those tests want an ending that is none | To be read |
-| A crash in an unchecked library must be named after the line of its own call, where it had to have no name | To be read |
-| Four known-bugs cases compile with no option, and the test of the two options for dormant speed is gone with them | To be read |
+| A crash in an unchecked library must be named after the line of its own call, where it had to have no name | Accepted by a second reader |
+| Two known-bugs cases compile without the options for libraries, and the test of the two options for dormant speed is gone with them | Accepted by a second reader, before the second of those options went |
 
 ## Sessions' snapshots
 

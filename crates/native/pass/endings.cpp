@@ -11,8 +11,8 @@ using namespace llvm;
 
 namespace cordon {
 
-// `-fcordon-no-aborts` is described in compiler/src/switches.rs.
-bool checksAborts() { return !isHarness() && !getenv("CORDON_NO_ABORTS"); }
+// `-fcordon-aborts` is described in compiler/src/switches.rs.
+bool checksAborts() { return getenv("CORDON_ABORTS"); }
 
 static bool neverReturns(const CallBase &call) { return call.doesNotReturn() || isa_and_present<UnreachableInst>(call.getNextNode()); }
 

@@ -1,7 +1,7 @@
 // Names the faults that no check of an access can find. `runtime/checks/endings.c` and `unchecked_calls.c` are the other side.
 //
-// Those are a failed assertion, a crash in an unchecked library, and such a library's overrun of a heap block. Only servers get
-// these checks, since a harness has no request to undo. See `journal/decisions/aborts-and-library-crashes.md`.
+// Those are a crash in an unchecked library, such a library's overrun of a heap block, and with an option, a failed assertion.
+// A harness gets neither of the first two. See `journal/decisions/aborts-and-library-crashes.md`.
 #pragma once
 
 #include "checks.h"

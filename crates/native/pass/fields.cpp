@@ -2,7 +2,6 @@
 
 #include "llvm/IR/IntrinsicInst.h"
 
-#include "harness.h"
 #include "library.h"
 
 using namespace llvm;
@@ -50,7 +49,7 @@ ArrayType *fieldAt(Value *address) {
 } // namespace
 
 void noteField(CallBase &call) {
-    ArrayType *array = !isHarness() && hasOpenLength(call) ? fieldAt(call.getArgOperand(0)) : nullptr;
+    ArrayType *array = getenv("CORDON_FIELDS") && hasOpenLength(call) ? fieldAt(call.getArgOperand(0)) : nullptr;
     if (!array) return;
     Constant *bytes = IRBuilder<>(&call).getInt64(call.getDataLayout().getTypeAllocSize(array));
     call.setMetadata(FieldBytes, MDNode::get(call.getContext(), ConstantAsMetadata::get(bytes)));

@@ -1,4 +1,6 @@
 // Gives a copy into a struct's array the bounds of that array, and not only those of the whole object.
+//
+// This is `-fcordon-fields`, which `compiler/src/switches.rs` describes.
 #pragma once
 
 #include "checks.h"

@@ -241,8 +241,7 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     // Programs may use priorities from 101 on.
     appendToGlobalCtors(module, announcer("cordon_unit_added", unit), 1);
     if (checksAborts()) appendToGlobalCtors(module, announcer("cordon_unit_checks_aborts", unit), 1);
-    // `-fcordon-no-unwritten` is described in compiler/src/switches.rs.
-    if (!getenv("CORDON_NO_UNWRITTEN")) appendToGlobalCtors(module, announcer("cordon_unit_checks_replies", unit), 1);
+    if (getenv("CORDON_UNWRITTEN")) appendToGlobalCtors(module, announcer("cordon_unit_checks_replies", unit), 1);
     if (const char *how = getenv("CORDON_END_WORKERS"))
         appendToGlobalCtors(module, announcer(*how ? "cordon_unit_ends_workers_now" : "cordon_unit_ends_workers", unit), 1);
     if (measuresStack) appendToGlobalCtors(module, announcer("cordon_stack_is_measured", unit), 1);

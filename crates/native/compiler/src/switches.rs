@@ -1,17 +1,23 @@
-//! The options of `cordon cc` itself. Each has a cost in protection, in safety or in speed, and so is off by default.
+//! The options of `cordon cc` itself. Each has a cost in protection or in safety, and so is off by default.
 
 use std::ffi::OsString;
 
 use crate::Error;
 
 /// Each option, with the variable that tells the pass of it.
-const SWITCHES: [(&str, (&str, &str)); 5] = [
-    // A failed assertion ends the server, and gets no signature. This is off because any client could then end it again and again.
-    // Turn it on if the assertions guard data in memory against damage. See `journal/decisions/aborts-and-library-crashes.md`.
-    ("-fcordon-no-aborts", ("CORDON_NO_ABORTS", "")),
-    // A detector leaves new blocks as they are, so it finds no unwritten bytes in replies. This is off because such bytes leak. Turn
-    // it on for a program that counts on fresh memory being zero. See `journal/decisions/new-kinds-of-fault.md`.
-    ("-fcordon-no-unwritten", ("CORDON_NO_UNWRITTEN", "")),
+const SWITCHES: [(&str, (&str, &str)); 6] = [
+    // A failed assertion is signed and undone. This is off because an assertion about the server's state then drops every later
+    // request, where a crash and a restart would have healed it. Turn it on if the assertions check only the present request. See
+    // `journal/decisions/new-kinds-of-fault.md` for this and the next two.
+    ("-fcordon-aborts", ("CORDON_ABORTS", "")),
+    // A copy that runs from a struct's array into its next field is a fault. This is off because some programs do that on
+    // purpose, and a request that `benign/` lacks would then be blocked. Turn it on once `cordon service record` has run the
+    // server's tests with it.
+    ("-fcordon-fields", ("CORDON_FIELDS", "")),
+    // A reply that holds bytes which a block's owner never wrote gets a signature that clears such blocks. This is off because a
+    // detector fills new blocks, and a program that counts on fresh memory being zero then gives wrong answers. Turn it on if the
+    // server's tests pass under MemorySanitizer or Valgrind.
+    ("-fcordon-unwritten", ("CORDON_UNWRITTEN", "")),
     // A worker that was forked for one client gets SIGTERM if that client's attack cannot be undone, so PostgreSQL commits no such
     // statement. This is off because a handler that exits at once leaves the request half done, and loses what was buffered.
     // Turn it on if the server promises that a worker may be ended so at any moment. See `journal/decisions/requests-that-run-on.md`.

@@ -1,4 +1,4 @@
-/* Failed assertions. */
+/* Failed assertions. Only code that was compiled with `-fcordon-aborts` makes these calls. */
 #include <errno.h>
 
 #include "checks.h"

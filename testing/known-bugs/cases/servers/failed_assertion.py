@@ -1,4 +1,4 @@
-"""A request fails an assertion, or crashes an unchecked library.
+"""A request fails an assertion, or crashes an unchecked library. The server is compiled with the option for aborts.
 
 Trigger: `assert`, the server's own function for assertions, and a null pointer inside a library.
 Control: an abort that follows a failed write or allocation is not signed, nor is another caller of that function. A
@@ -41,7 +41,7 @@ static void do_GREET(char *s) { sink = greet(s); }
 def case():
     (WORK / "part.c").write_text(LIBRARY)
     subprocess.run(["clang-19", "-shared", "-fPIC", "part.c", "-o", "part.so"], cwd=WORK, check=True)
-    folder = command_server("keys", SOURCE, flags=[WORK / "part.so"])
+    folder = command_server("keys", SOURCE, flags=["-fcordon-aborts", WORK / "part.so"])
     fleet = LabFleet(services=[folder])
     for excused in b"SYNC 1", b"GROW 1":
         assert fleet.hosts[0].detect(excused)[0] == 422

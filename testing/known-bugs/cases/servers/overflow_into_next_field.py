@@ -1,4 +1,4 @@
-"""A copy runs from a struct's array into its next field.
+"""A copy runs from a struct's array into its next field. The server is compiled with the option for that.
 
 Trigger: `memcpy` and `strcpy`, with lengths that stay inside the struct.
 Control: a copy that fits, one into a last array that is longer than its type, one of a fixed length, and `memset`.
@@ -30,7 +30,7 @@ HARMLESS = [b"OPEN 12345678", b"NAME 1234567", b"MEANT " + b"x" * 20, b"AUDIT 0"
 
 @fixed_bug("public-30")
 def case():
-    fleet = LabFleet(services=[folder := command_server("fields", SOURCE)])
+    fleet = LabFleet(services=[folder := command_server("fields", SOURCE, flags=["-fcordon-fields"])])
     assert all(fleet.hosts[0].detect(request)[0] == 422 for request in HARMLESS)
     for attack in b"OPEN " + b"x" * 24, b"NAME " + b"x" * 12:
         fleet.confirm(attack)

@@ -1,4 +1,4 @@
-"""A reply holds the unwritten rest of a heap block.
+"""A reply holds the unwritten rest of a heap block. The server is compiled with the option for that.
 
 Trigger: a client claims a longer text than it sends. The block reaches the reply through a copy.
 Control: a full block, a struct's padding, and a client that has a detector's filler echoed, are not signed.
@@ -45,7 +45,7 @@ def beat(server, text):
 
 @fixed_bug("public-29")
 def case():
-    folder = command_server("beats", SOURCE, MAIN.replace("int client =", "client ="))
+    folder = command_server("beats", SOURCE, MAIN.replace("int client =", "client ="), ["-fcordon-unwritten"])
     fleet = LabFleet(services=[folder])
     server = Server(host := fleet.hosts[-1], folder)
     assert beat(server, SECRET) == SECRET[2:] and b"hunter2" in beat(server, b"64x")

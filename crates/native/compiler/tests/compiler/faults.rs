@@ -308,14 +308,14 @@ fn a_call_of_an_unchecked_library_keeps_its_arguments_results_and_exceptions() {
 }
 
 #[test]
-fn an_abort_is_a_fault_unless_an_option_says_otherwise() {
+fn an_abort_is_a_fault_only_with_its_option() {
     let build = |options: &str| {
         let folder = Folder::new();
         folder.write("aborts.c", "#include \"probe.h\"\nCASE(aborts) { abort(); }");
         folder.build(&format!("-O2 {options} aborts.c"))
     };
-    assert_eq!(build("").name_of("aborts").class, Class::Abort);
-    assert!(build("-fcordon-no-aborts").crashes("aborts", Armed::Fully));
+    assert_eq!(build("-fcordon-aborts").name_of("aborts").class, Class::Abort);
+    assert!(build("").crashes("aborts", Armed::Fully));
 }
 
 #[test]

@@ -449,8 +449,7 @@ void run_command(char *line) {
     if (!strcmp(line, "suspend")) suspend_child();
     if (!strcmp(line, "unweighted") && !weights) crash("exit");
     if (!strcmp(line, "exit")) exit(0);
-    /* An abort that follows a failed call is no fault. */
-    if (!strcmp(line, "abort")) close(-1), abort();
+    if (!strcmp(line, "abort")) abort();
     if (!strcmp(line, "spin")) count_forks(number);
     if (!strcmp(line, "spin-in-child") && fork() > 0) return;
     while (!strncmp(line, "spin", 4)) block_bytes = 16;
