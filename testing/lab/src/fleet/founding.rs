@@ -56,8 +56,10 @@ pub fn found(
         modules: vec![shared.join("modules")],
         code_cache: Some(shared.join("code")),
         witnessed_builds_mb: scenario.copies.witnessed_mb,
-        // The machine's hosts share its process ids.
-        sandbox_threads: Some((SANDBOX_THREADS_PER_MACHINE / layout.local().len() as u64).min(256)),
+        // The machine's hosts share its process ids. Few of them keep a sandbox, so each has room for at least one.
+        sandbox_threads: Some(
+            (SANDBOX_THREADS_PER_MACHINE / layout.local().len() as u64).clamp(1, 256),
+        ),
         ..Config::default()
     };
     fs::write(&common.roster, roster.to_bytes())?;
