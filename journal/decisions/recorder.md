@@ -22,7 +22,9 @@ ordinary clients with 80 KB each. The first event of any kind stands for a conne
 At 16 MB/s the ring lasts a tenth of a second, so an attack over two connections got no signature on a busy detector. A larger ring buys only seconds.
 
 Most traffic is of a few kinds, and an attack is seldom of those. So a closed connection gets a kind, from its port, its first word and its size. Each kind's latest
-connections, up to 64 of them or 32 KB, stay in the second list, which they may fill to 1 MB. No memory is added but 130 KB of tables. An attack that looks like the commonest request gains nothing.
+connections, up to 64 of them or 32 KB, stay in the second list, which they may fill to 1 MB. No memory is added but 350 KB of tables. An attack that looks like the commonest request gains nothing.
+
+Beyond that share, the oldest connections went first at one time. Those are the rare kinds, so 72 kinds of traffic at 16 MB/s lost an attack's first half within 3 s. Now the greatest size times age goes first. By size alone, a large attack would go as soon as it came.
 
 ## Rules that were not obvious
 

@@ -127,13 +127,19 @@ static struct descriptor *whole_connection(const struct record *record) {
 
 static bool is_spared(const struct record *record) { return !is_datagram(record) && !is_random(record) && cordon_is_spared(record->connection); }
 
-/* Gives up the oldest closed connections, until the others fit their share. Only kept input that counts may be left. */
+/* Gives up closed connections until the others fit their share. Each weighs its size times its age, so that a flood of large
+ * ones does not push out a small old one. Only kept input that counts may be left. */
 static void limit_spared(void) {
     const struct records *kept = &lists[KEPT];
-    for (size_t offset = 0, bytes; offset < kept->used && spared_bytes > RECORDER_SPARED_BYTES; offset += bytes) {
-        const struct record *record = record_at(kept, offset);
-        bytes = record_bytes(record->length);
-        if (!whole_connection(record)) cordon_stop_sparing(record->connection), spared_bytes -= bytes;
+    for (uint64_t weight_max = UINT64_MAX, heaviest; spared_bytes > RECORDER_SPARED_BYTES; weight_max = heaviest / 2) {
+        heaviest = spared_bytes = 0;
+        for (size_t offset = 0, bytes; offset < kept->used; offset += bytes) {
+            const struct record *record = record_at(kept, offset);
+            bytes = record_bytes(record->length);
+            const uint64_t weight = whole_connection(record) ? 0 : cordon_spared_room(record->connection) * (kept->used - offset);
+            if (weight > weight_max) cordon_stop_sparing(record->connection);
+            else if (weight) spared_bytes += bytes, heaviest = weight > heaviest ? weight : heaviest;
+        }
     }
 }
 

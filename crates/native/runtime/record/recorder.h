@@ -122,6 +122,8 @@ void cordon_measure_input(struct descriptor *entry, const struct record *record)
 /* May choose this connection, which is ending, as one whose input is kept. Another then loses its place. */
 void cordon_spare(const struct descriptor *entry);
 bool cordon_is_spared(uint32_t connection);
+/* Roughly how much room its records take, or zero if it is not spared. */
+size_t cordon_spared_room(uint32_t connection);
 void cordon_stop_sparing(uint32_t connection);
 
 /* Comes before a fork that runs no handlers of `pthread_atfork`. */

@@ -5,7 +5,7 @@
  * connections, and a flood pushes out only its own. The recorder's lock guards this file. */
 #include "recorder.h"
 
-enum { KIND_BITS = 8, KIND_BYTES = 32 << 10, KIND_CONNECTIONS_MAX = 64, CONNECTION_BYTES_MAX = 256 << 10 };
+enum { KIND_BITS = 10, KIND_BYTES = 32 << 10, KIND_CONNECTIONS_MAX = 64, CONNECTION_BYTES_MAX = 256 << 10 };
 enum { BUCKETS = 4096, BUCKET_SLOTS = 4 };
 /* How far into a connection its first word may begin, and how many of its letters count. */
 enum { WORD_OFFSET_MAX = 16, WORD_BYTES_MAX = 8 };
@@ -15,12 +15,21 @@ static struct kind {
 } kinds[1 << KIND_BITS];
 /* The numbers of all those connections. */
 static uint32_t buckets[BUCKETS][BUCKET_SLOTS];
+/* For each, how many bits the size of its records has. */
+static uint8_t rooms[BUCKETS][BUCKET_SLOTS];
 
 static uint32_t *slot_with(uint32_t connection, uint32_t contents) {
     uint32_t *bucket = buckets[connection % BUCKETS];
     for (uint32_t *slot = bucket; slot < bucket + BUCKET_SLOTS; slot++)
         if (*slot == contents) return slot;
     return NULL;
+}
+
+static uint8_t *room_of(uint32_t connection, const uint32_t *slot) { return &rooms[connection % BUCKETS][slot - buckets[connection % BUCKETS]]; }
+
+size_t cordon_spared_room(uint32_t connection) {
+    const uint32_t *slot = connection ? slot_with(connection, connection) : NULL;
+    return slot ? (size_t)1 << *room_of(connection, slot) : 0;
 }
 
 bool cordon_is_spared(uint32_t connection) { return connection && slot_with(connection, connection); }
@@ -58,5 +67,5 @@ void cordon_spare(const struct descriptor *entry) {
     cordon_stop_sparing(*place);
     uint32_t *slot = slot_with(entry->connection, 0);
     *place = entry->connection;
-    if (slot) *slot = entry->connection;
+    if (slot) *slot = entry->connection, *room_of(entry->connection, slot) = room_bits;
 }

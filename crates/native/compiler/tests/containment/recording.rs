@@ -81,6 +81,19 @@ fn other_traffic_does_not_push_out_a_closed_connection_of_a_rare_kind() {
     assert!(transcript.encode().len() < 6 << 20);
 }
 
+/// Together these kinds have far more than the room for closed connections.
+#[test]
+fn many_kinds_of_larger_connections_do_not_push_out_a_small_one() {
+    let server = Server::ledger("threads");
+    server.connect().ask("add ok");
+    for turn in 0..3000 {
+        let [first, second] = [turn % 10, turn / 10 % 15].map(|it| char::from(b'g' + it as u8));
+        let request = format!("x{first}{second}{} ok", "x".repeat(4000));
+        assert_eq!(server.connect().ask(&request), "ok");
+    }
+    assert_eq!(inputs(&server.connect().transcript())[0], "add ok\n");
+}
+
 #[test]
 fn a_forked_worker_records_its_own_client() {
     let server = Server::ledger("forks");
