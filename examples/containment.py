@@ -13,7 +13,7 @@ from functools import partial
 
 import clients
 import hosts
-from driver import outcomes
+from driver import outcomes, within
 from protected import Protected
 from servers import Guarded
 
@@ -33,11 +33,22 @@ def variants(example: Protected, bug: str, purpose: str, count: int, prefix: byt
     return [clients.pipelined([prefix, *example.generate(example.bugs[bug], rng)]) for _ in range(count)]
 
 
+def await_service(server: Guarded) -> None:
+    """A server may take connections before it serves them, as PostgreSQL does."""
+    def is_served() -> bool:
+        script = partial(server.recipe.bystander, server.example)
+        return asyncio.run(clients.bystand(server.bystanders_endpoint, script, [time.monotonic()]))["right"] > 0
+
+    if not within(clients.REPLY_TIMEOUT_S, is_served):
+        raise RuntimeError(f"the server in {server.root} serves nobody")
+
+
 def earn_signatures(example: Protected, api: str) -> None:
-    """Each variant meets a fresh detector, whose record holds nothing else."""
+    """Each variant meets a fresh detector, whose record holds no other attack."""
     for bug in example.bugs:
         for variant in variants(example, bug, "detected", DETECTED_VARIANTS):
             with Guarded(example, "detector", api, "always") as detector:
+                await_service(detector)
                 detector.send(variant)
                 time.sleep(LINGER_S)
     time.sleep(SETTLE_S)
@@ -67,6 +78,7 @@ def measure(example: Protected, api: str, bug: str, prefix: bytes) -> bool:
     count = ATTACKS_A_SECOND * example.options.seconds
     attacks, before = variants(example, bug, "unseen", count, prefix), outcomes(api)
     with Guarded(example, "besieged", api, "never") as server:
+        await_service(server)
         tally = asyncio.run(besiege(example, server, attacks))
         time.sleep(SETTLE_S / 2)
         server.revive()

@@ -8,6 +8,8 @@ import smtp
 PACKAGES = ["exim4"]
 PROTECTED_TOOLS = ["libdb-dev", "libgnutls28-dev", "libpcre2-dev", "pkg-config"]
 PROTECTED_BUILD = r"""
+# Exim saves a message before it acknowledges it, and each client has a process of its own.
+case $CC in *-fsanitize=*) ;; *) CC="$CC -fcordon-end-workers=now" ;; esac
 mkdir -p Local
 sed 's/^EXIM_USER=.*/EXIM_USER=ref:www-data/; s/^SUPPORT_DANE=/#&/; s/^EXIM_MONITOR=/#&/' src/EDITME >Local/Makefile
 printf '%s\n' USE_GNUTLS=yes USE_GNUTLS_PC=gnutls "CC=$CC" 'CFLAGS=-O2 -w -fno-strict-aliasing' >>Local/Makefile
@@ -34,6 +36,7 @@ keep_environment =
 queue_only = true
 smtp_accept_max = 0
 smtp_accept_max_nonmail = 1000000
+smtp_connect_backlog = 500
 smtp_enforce_sync = false
 notifier_socket =
 acl_smtp_rcpt = accept

@@ -37,6 +37,7 @@ CONFIGURATION = """\
 HostKey ROOT/host_key
 ListenAddress 127.0.0.1
 PidFile none
+MaxStartups 500
 AuthorizedKeysFile none
 AcceptEnv LANG LC_*
 """
