@@ -1234,3 +1234,13 @@ A second reader read these diffs, and did not run them.
 | `crowded.rs` is new, and the host tests' world has a shared core for it. The simulator's `globe` has a trial `rest`, and logs what the crowd sends | They only add |
 | The simulator's seed 35000000004 failed once the random stream had moved: "h5 enforces bug 1 again, on a certificate from before its revocation". The trace shows that h5 completed a new certificate, at a later height, with a seal that it had yet to send. The checker allowed for that in the line before, and not in this one. It now also counts the height of the host's own newest certificate | **Changed after it failed.** Not yet second-read |
 | `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in four of them | Stricter |
+
+| `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in two of them | Stricter |
+
+## Changes with the ending of workers
+
+| Change | Verdict |
+|---|---|
+| In `dedicated.c`, a worker with no option had only to get no signal. It must now lose its client too | Stricter. A tester read it |
+| The case of cc-510 is marked as fixed | It checks the same. A tester read it, and noted that the request still runs on |
+| `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog and OpenSSH's `MaxStartups` | The first clients had been refused by PostgreSQL's start-up. Exim lost 4 to 29 requests a case, probably to its backlog of 20. Not yet second-read |
