@@ -136,6 +136,13 @@ All twenty detectors were on one host, which searches for two at a time, so the 
 With that, and the day's changes to the search, a debug build took 3.5 s on four hosts and 3.9 s on one, and 14 and 15 s of the four cores. We did not time the changes apart.
 A member's budget holds a sixth of 600 such builds, so twenty outbreaks cost it about seventeen starts. At 0.3 s each, that alone is 5 s of its cores. Huge pages would make starts, forks and ends cheaper, and were not tried.
 
+## A soak, and the lab's scenario
+
+Eight real hosts ran for 26 minutes, with 78 deploys of 2.3 MB, 78 outbreaks, 26 rotations and 39 kills. No outbreak was late, none of 267,064 replies was wrong, and the audit verified.
+Two hosts' modules stayed between 73 and 87 MB from the twelfth minute on, and the code cache at 15 MB. **The operator's cache grew to 603 MB.** Its unpacked copies already went after a day, and retired modules now do too. Only a unit test shows that.
+
+`many-builds.toml` ran with its 160 hosts on four cores that other work shared, and in a debug build. It blocked none of 24,061 legitimate requests, and no ordinary host had over 72 MB of disk. It broke the deadline for its twenty outbreaks at once, which were confirmed in 1.6 to 2.3 s, with no core idle.
+
 ## Storing a file once
 
 The draft that shares pieces through a pool took only those of 4 MB or more. We listed the pieces of seven real builds: dnsmasq, Gearman, memcached, nginx, OpenSSH, OpenSSL and Redis.

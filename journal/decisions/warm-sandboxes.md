@@ -93,6 +93,7 @@ While a fleet's builds were small, every host was a witness of every service, an
 | **A second, lower threshold on the hash that chooses the holders, set by the datacenter's size** | Chosen. A detector's list starts with its own shuffle of those, and the search beyond 64 hosts still goes through every holder |
 
 The number is 128, so that chance never leaves a list short of its 64 near places. A datacenter of up to 128 hosts has the lists that 0.3.0 gave it. Other holders leave the build packed.
+In a larger one, hosts of 0.3.0 ask cold witnesses during an upgrade, and its members give new hosts' candidates a lower priority. That is reasoned.
 
 | Twelve datacenters of | Hosts that start a service's sandbox, besides its users |
 |---|---|
@@ -101,7 +102,7 @@ The number is 128, so that chance never leaves a list short of its 64 near place
 | 500,000 | 0.3% |
 
 Those follow from the rule. With 512 real hosts in one datacenter and two services, the fleet ran 596 sandbox processes, where it had run 2,062. With 600 hosts on four loaded cores, lone outbreaks took no longer: the median was confirmed in 57 and 41 ms, against 41 and 60.
-In virtual time, 3,600 hosts confirm within the second on warm witnesses alone with a tenth dead or a datacenter lost, and on the others alone if every warm one is silent. That test gives a cold sandbox no cost.
+In virtual time, 3,600 hosts confirm within the second on warm witnesses alone with a tenth dead or a datacenter lost, and on the others alone if every warm one is silent. That test gives a cold sandbox no cost. So does the simulator, whose 40,000 hosts kept every deadline against censoring traitors, with up to 99% silent.
 
 It has three costs.
 
