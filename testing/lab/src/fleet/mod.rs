@@ -29,7 +29,7 @@ use crate::inputs::Built;
 use crate::scenario::Scenario;
 use layout::Layout;
 use processes::Processes;
-pub use up_down::{Up, down, up};
+pub use up_down::{Up, down, end_all, up};
 
 /// Starting fails when no host has become ready for this long.
 const BOOT_PATIENCE: Duration = Duration::from_secs(240);

@@ -86,16 +86,24 @@ pub fn up(options: Up) -> Result<()> {
 pub fn down(dir: &Path) -> Result<()> {
     let advice = || format!("no fleet in {}: give the `--dir` that `lab up` had", dir.display());
     let dir = dir.canonicalize().with_context(advice)?;
-    let (hosts, since) = (running(&dir).len(), Instant::now());
+    let hosts = running(&dir).len();
     ensure!(hosts > 0 || dir.join(MARKER).exists(), advice());
-    while let left @ [_, ..] = &running(&dir)[..] {
+    end_all(&dir)?;
+    let _ = std::fs::remove_dir_all(layout::sockets(&dir));
+    println!("ended {hosts} hosts");
+    Ok(())
+}
+
+/// Ends whatever is [`running`]. That includes a child that a killed host had begun to turn into a sandbox, which has
+/// the host's arguments and its port until it executes its own program.
+pub fn end_all(dir: &Path) -> Result<()> {
+    let since = Instant::now();
+    while let left @ [_, ..] = &running(dir)[..] {
         ensure!(since.elapsed().as_secs() < 60, "cannot end processes {left:?}: whose are they?");
         // An error means that the process has already exited.
         left.iter().for_each(|pid| _ = kill(*pid, Signal::SIGKILL));
         std::thread::sleep(Duration::from_millis(50));
     }
-    let _ = std::fs::remove_dir_all(layout::sockets(&dir));
-    println!("ended {hosts} hosts");
     Ok(())
 }
 

@@ -211,6 +211,7 @@ impl Link {
             heard: Instant::now(),
             samples: Vec::new(),
             setting: None,
+            missed: None,
         };
         loop {
             let error = match follower.connect((first, PORT).into()).await {
@@ -234,6 +235,8 @@ struct Follower<'a> {
     samples: Vec<ClockSample>,
     /// The wall time at which the clock was last set, and from what.
     setting: Option<(i64, ClockSample)>,
+    /// How many events had been announced at its first connection. That may break before the clock has been set.
+    missed: Option<usize>,
 }
 
 impl Follower<'_> {
@@ -249,6 +252,7 @@ impl Follower<'_> {
             Down::Refused(reason) => return Ok(reason),
             _ => bail!("no welcome"),
         };
+        let given = *self.missed.get_or_insert(given);
         self.heard = Instant::now();
         let mut pings = interval(PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);

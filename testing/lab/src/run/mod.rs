@@ -126,7 +126,7 @@ pub fn run(scenario: Scenario, options: &Options) -> Result<bool> {
             crate::block_on(run_machine(machine.clone(), machines.first().copied(), options));
         machine.servers.processes.close();
         machine.fleet.processes.close();
-        machine.link.recorder.close().and(held)
+        machine.link.recorder.close().and(fleet::end_all(&dir)).and(held)
     });
     if !options.keep {
         fleet::clear(&dir);
