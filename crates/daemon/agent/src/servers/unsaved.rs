@@ -18,8 +18,11 @@ use crate::workers::run_on_spare;
 /// Every host that may run a server does this for every signature, and waking a thread costs it more than the work does.
 /// So all the services share one job, which starts no thread.
 pub(super) async fn keep_noting(agent: Arc<Agent>) {
-    let (copies, pause) = (&agent.servers.copies, tables::Pause::default());
+    let (copies, pause) =
+        (&agent.servers.copies, tokio::sync::Mutex::new(tables::Pause::default()));
     let note_all = || async {
+        // A note that is being written would otherwise be overlooked, and outlast the save that makes it needless.
+        let pause = pause.lock().await;
         pause.wait().await;
         let needs_no_note = |service: &str| {
             copies.unsaved.get(service).is_none() && copies.is_saved(&agent, service)
