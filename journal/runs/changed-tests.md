@@ -1202,7 +1202,7 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | A machine that the run leaves out is no longer a fault, so its hosts count as late. The run also leaves out the last tenth of the machines if they are slow | Stricter. The run still exits with 2 |
 | A scenario begins once its hosts have started their sandboxes, unless it has `cold_start`, as `many-builds` does | Gentler for an outbreak in a scenario's first seconds, by design: such a one timed the start and not the outbreak |
-| On more than eight machines, eight hosts are probed every 20 ms, and one on each other machine once it enforces. At the deadline 64 are, and at least one on each machine | Each machine had rounded its share up. The probes that are gone were sent before the host enforced, and the deadline's second host among 60 machines. One machine is unchanged |
+| On more than eight machines, eight hosts are probed every 20 ms, and one on each other machine once it enforces. At the deadline 64 are, and at least one on each machine | Each machine had rounded its share up. The probes that are gone were sent before the host enforced, and the deadline's second host among 60 machines. One machine is unchanged. A second reader, of this entry only, finds it **narrower** on many machines |
 | The polls of a host that is catching up slow down, to 250 ms | Its time is still the one that it reports. Its guard is tested up to 250 ms later |
 | `result.json` describes the last fifty late hosts of an outbreak, and counts the rest by machine | The checks are the same |
 
@@ -1230,9 +1230,9 @@ A second reader read these diffs, and did not run them.
 
 | Change | Verdict |
 |---|---|
-| `hosts_that_wait_for_a_core_repair_more_slowly` asserted the pause between repairs, which is gone. It now asserts that a silent committee costs a host 60 messages in 10 s at most, and a slow host no more than a quick one | **Changed with the rule that it tested.** Not yet second-read |
+| `hosts_that_wait_for_a_core_repair_more_slowly` asserted the pause between repairs, which is gone. It now asserts that a silent committee costs a host 60 messages in 10 s at most, and a slow host no more than a quick one | **Changed with the rule that it tested.** A second reader accepts it. It is **looser** about the ratio, which was one to two, and stricter in that it has a bound |
 | `crowded.rs` is new, and the host tests' world has a shared core for it. The simulator's `globe` has a trial `rest`, and logs what the crowd sends | They only add |
-| The simulator's seed 35000000004 failed once the random stream had moved: "h5 enforces bug 1 again, on a certificate from before its revocation". The trace shows that h5 completed a new certificate, at a later height, with a seal that it had yet to send. The checker allowed for that in the line before, and not in this one. It now also counts the height of the host's own newest certificate | **Changed after it failed.** Not yet second-read |
+| The simulator's seed 35000000004 failed once the random stream had moved: "h5 enforces bug 1 again, on a certificate from before its revocation". The trace shows that h5 completed a new certificate, at a later height, with a seal that it had yet to send. The checker allowed for that in the line before, and not in this one. It now also counts the height of the host's own newest certificate | **Changed after it failed.** A second reader accepts it, and did not read the trace. It is **narrower** only for a member that has its own voucher, and whose newest certificate lists the signature at a height after its latest entry |
 | `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in four of them | Stricter |
 
 | `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in two of them | Stricter |
@@ -1243,4 +1243,4 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | In `dedicated.c`, a worker with no option had only to get no signal. It must now lose its client too | Stricter. A tester read it |
 | The case of cc-510 is marked as fixed | It checks the same. A tester read it, and noted that the request still runs on |
-| `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog and OpenSSH's `MaxStartups` | The first clients had been refused by PostgreSQL's start-up. Exim lost 4 to 29 requests a case, probably to its backlog of 20. Not yet second-read |
+| `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog and OpenSSH's `MaxStartups` | The first clients had been refused by PostgreSQL's start-up. Exim lost 4 to 29 requests a case, probably to its backlog of 20. **Changed after it failed.** A second reader finds the verdict as strict, and the wait right. The two recipes are gentler, and no run without attacks is on record to show that the backlog was the cause |

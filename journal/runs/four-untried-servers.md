@@ -17,11 +17,13 @@ No variant corrupted memory or ended a process. The evidence had no live account
 
 ## What failed
 
-| Find | Cause |
-|---|---|
-| **The guide's hook changed nothing.** With `cordon_attempt` around the operation, 13 of 14 variants still ran on in OpenLDAP, and all 14 in FreeRADIUS | After a call into an unchecked library, the runtime enlarges the overrun object before it asks the hook |
-| `service build` refused FreeRADIUS, and showed only the server's own words | It named the files that a start-up misses only if that start-up succeeds. This one needs OpenSSL's `legacy.so` in `files` |
-| One failed `dlopen` gave a warning of about 70 paths | Each folder that the loader tries was named |
-| `check` is always `unchecked` for Knot and FreeRADIUS | They call `membarrier` and `ptrace` as they start. `build` says so |
+| Find | Cause | Outcome |
+|---|---|---|
+| **The guide's hook changed nothing.** With `cordon_attempt` around the operation, 13 of 14 variants still ran on in OpenLDAP, and all 14 in FreeRADIUS | After a call into an unchecked library, the runtime enlarges the overrun object before it asks the hook | **Open,** as part of contain-11. The guide now says so. The order stays, since a hook of 0.3.0 may clean up before it returns false |
+| `service build` refused FreeRADIUS, and showed only the server's own words | It named the files that a start-up misses only if that start-up succeeds. This one needs OpenSSL's `legacy.so` in `files` | Changed in c9d2dc43, and not tried again |
+| One failed `dlopen` gave a warning of about 70 paths | Each folder that the loader tries was named | The same |
+| `check` is always `unchecked` for Knot and FreeRADIUS | They call `membarrier` and `ptrace` as they start. `build` says so | Unchanged |
 
-Compiling took 2 to 5 minutes of processor time for each, and needed only `CC="cordon cc"`.
+OpenLDAP and FreeRADIUS were compiled again by a debug build of c9d2dc43, which had all five further kinds of fault on. They were signed after 2.9 and 0.75 s, their variants fared the same, and none of 983 legitimate requests was lost.
+
+Compiling took 2 to 5 minutes of processor time for each, and needed only `CC="cordon cc"`. The script `build` collects those commands, and has not been run as a whole.
