@@ -4,7 +4,9 @@
 #include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
+#include "llvm/IR/MDBuilder.h"
 #include "llvm/TargetParser/Triple.h"
+#include "llvm/Transforms/Utils/CallPromotionUtils.h"
 
 #include "imports.h"
 #include "library.h"
@@ -36,6 +38,13 @@ Function *exportedCopy(Function &callee, bool isQuiet) {
     return copy;
 }
 
+GlobalVariable *flagOf(Function &callee) {
+    GlobalVariable *isLinked = Runtime(*callee.getParent()).flag(("cordon_linked." + callee.getName()).str());
+    // Together they take a few lines of the processor's cache. Among the program's variables, each took its own.
+    isLinked->setSection("cordon_links");
+    return isLinked;
+}
+
 // Has a bit for each register of integer arguments that holds a pointer.
 unsigned pointerRegisters(const FunctionType &type) {
     unsigned pointers = 0, number = 0;
@@ -62,13 +71,9 @@ Function *linkOf(Function &callee, bool isImport, bool isQuiet) {
     for (Attribute::AttrKind kind : {Attribute::Naked, Attribute::NoInline, Attribute::OptimizeForSize}) link->addFnAttr(kind);
     link->setUWTableKind(UWTableKind::Default);
 
-    GlobalVariable *isLinked = runtime.flag(("cordon_linked." + callee.getName()).str());
-    // Together they take a few lines of the processor's cache. Among the program's variables, each took its own.
-    isLinked->setSection("cordon_links");
-    const SmallVector<Value *> operands = {isLinked, runtime.armed(), exportedCopy(callee, isQuiet), exportedCopy(callee, /*isQuiet=*/true),
+    const SmallVector<Value *> operands = {flagOf(callee), runtime.armed(), exportedCopy(callee, isQuiet), exportedCopy(callee, /*isQuiet=*/true),
                                            &callee, isImport ? cast<Value>(addressOf(callee)) : &callee, runtime.function("cordon_link", bare)};
-    std::string text = "movzbl ${0:p}(%rip), %r11d\n testb %r11b, ${1:p}(%rip)\n jne ${2:p}@PLT\n";
-    if (isQuiet) text += "xorl %r10d, %r10d\n";
+    std::string text = isQuiet ? "xorl %r10d, %r10d\n" : "movzbl ${0:p}(%rip), %r11d\n testb %r11b, ${1:p}(%rip)\n jne ${2:p}@PLT\n";
     text += isImport ? "movq ${5:p}(%rip), %r11\n" : "movq ${5:p}@GOTPCREL(%rip), %r11\n";
     text += "call *${6:p}@GOTPCREL(%rip)\n .byte 0xe9\n .long ${4:p}@PLT - . - 4\n .long ${3:p}@PLT - .\n .long ${0:p} - .\n .byte ";
     text += utostr(pointerRegisters(*callee.getFunctionType()) & UINT8_MAX);
@@ -77,6 +82,18 @@ Function *linkOf(Function &callee, bool isImport, bool isQuiet) {
     builder.CreateCall(InlineAsm::get(type, text, join(SmallVector<StringRef>(operands.size(), "^Ws"), ","), true), operands);
     builder.CreateUnreachable();
     return link;
+}
+
+// An armed server spends most of its time in quiet copies, so they make the link's test themselves, and save its jump.
+void callQuietCopy(CallBase &call, Function &callee, Function &link) {
+    Function *copy = exportedCopy(callee, /*isQuiet=*/true);
+    CallBase &direct = versionCallSite(call, copy, MDBuilder(call.getContext()).createLikelyBranchWeights());
+    direct.setCalledOperand(copy);
+    call.setCalledOperand(&link);
+    auto *choice = cast<BranchInst>(direct.getParent()->getSinglePredecessor()->getTerminator());
+    IRBuilder<> builder(choice);
+    auto load = [&](Value *flag) { return bookkeeping(builder.CreateLoad(builder.getInt8Ty(), flag)); };
+    choice->setCondition(builder.CreateIsNotNull(builder.CreateAnd({load(flagOf(callee)), load(Runtime(*callee.getParent()).armed())})));
 }
 
 // Replaces the call with one that has the site as one more argument. The attribute `nest` puts that in r10.
@@ -144,7 +161,7 @@ void callCopies(Function &copy, const AllCopies &all, ArrayRef<Function *> impor
         if (goesThroughLink(*call)) {
             if (callee->doesNotThrow()) call->setDoesNotThrow();
             Function *link = linkOf(*callee, is_contained(imports, callee), isQuiet);
-            isQuiet ? call->setCalledOperand(link) : passSite(*call, *link);
+            isQuiet ? callQuietCopy(*call, *callee, *link) : passSite(*call, *link);
             continue;
         }
         // The linker may discard or replace any other definition.

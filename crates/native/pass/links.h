@@ -1,8 +1,8 @@
 // Lets a copy call another file's copies, and not by way of their dormant functions.
 //
 // The linker or the loader may bind a callee's name to something else, such as an unchecked library. So each such call goes to a
-// short stub, the callee's *link*, of which an ELF file has one for each level. That jumps straight to the copy once the runtime has
-// seen that the callee would. `runtime/checks/links.c` is the other side.
+// short stub, the callee's *link*, of which an ELF file has one for each level. The call goes straight on to the copy once the runtime has
+// seen that the callee would jump there. `runtime/checks/links.c` is the other side.
 #pragma once
 
 #include "llvm/IR/InstrTypes.h"
