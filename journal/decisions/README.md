@@ -125,7 +125,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 
 ## Real programs
 
-- [A quiet level](quiet-level.md): an armed server checks only near its signed bugs, but keeps its undo log everywhere. The rules that kept no log were faster, and lost first attacks.
+- [A quiet level](quiet-level.md): an armed server checks only near its signed bugs, but keeps its undo log everywhere. The rules that kept no log were faster, and lost first attacks. A forked standby would be fast, but cannot cover threads or shared memory.
 - [What a dormant server pays](dormant-cost.md): pools' stand-ins and resume points are most of it, and neither can go without a loss of protection.
 - [Short reads](short-reads.md): a read of up to 8 bytes outside an object finds zeros, and no member signs it.
 - [Real builds](real-builds.md): large programs, system calls, and calls through cast function pointers.

@@ -41,7 +41,7 @@ Quiet copies make programs larger still.
 
 ## Links
 
-Each copy's call of another file's function had two versions, with a test of two flags between them, and each checked one would have needed about 85 more bytes to note a library's crash or overrun. Now it is one call, of a stub that the ELF file shares. A resumed copy also gets its first five values in registers, and not through a buffer.
+Each copy's call of another file's function had two versions, with a test of two flags between them, and each checked one would have needed about 85 more bytes to note a library's crash or overrun. In a checked copy it is now one call, of a stub that the ELF file shares. A resumed copy also gets its first five values in registers, and not through a buffer.
 
 | Build | Two files of nginx | All of nginx, stripped |
 |---|---|---|
@@ -49,8 +49,22 @@ Each copy's call of another file's function had two versions, with a test of two
 | ... with `-fcordon-few-resumes` | 1,237 kB | |
 | ... with the five new kinds of fault | 1,505 kB | |
 | Those kinds, links, and values in registers | 1,195 kB | 13.3 MB, 14.8 times |
+| Today: two of those kinds, and quiet copies that make the test themselves | | 13.4 MB, 15.0 times |
 
 Dormant functions have no links, so their change shows the registers by themselves: from 1.11 to 0.95 MB.
+
+The stub's extra jump has a price. These are nginx's shares by processor time, from three or four rounds in turn on a busy machine, so a difference of 0.01 is barely shown.
+
+| | 10f9e236 | Links everywhere | Today |
+|---|---|---|---|
+| Dormant | 0.90 | 0.91 | |
+| Quiet: the mean of four bugs, in two runs | 0.695, 0.703 | 0.675, 0.695 | 0.703 in the second |
+| Alert, in the same runs | 0.51, 0.57 | 0.50, 0.53 | 0.54 in the second |
+| A detector | 0.24 | 0.22 | |
+
+An alert server and a detector also pay for the notes of library calls.
+
+**Five times is out of reach with these copies.** Of nginx's 13.3 MB, dormant code is 0.9, checked and quiet copies 4.8, resumed ones 2.7, and the tables of sites 3.3. A function that calls nothing has no resumed copy, and nothing at compile time says which others are cold. Any of them may be running when a named object is made.
 
 A first version made the frame of a deep recursion 16 bytes larger, and the corpus of correct programs failed. With fewer blocks in the function, the back end kept the frame's address in a register. It is now worked out afresh.
 

@@ -92,6 +92,46 @@ So dropping the checks saves about half of what arming adds to nginx. Of what is
 2. **The runtime's share is flat.** No function has over a tenth of it, but for pools' stand-ins. The next gains are to skip sightings while all other threads sleep, and to find a caller's variables from its frame, only when a named site needs them.
 3. **A busy named object.** Then the server is alert, and `cordon status` names the signature.
 
+## A second try at dropping the log
+
+A rewind needs the memory as it was at the read. That can come only from a log, or from an earlier snapshot and a second run of all that followed it. We looked at both again, and kept the log.
+
+**A checkpoint where the request first comes near** was only reasoned about, since it is the [first design's](#the-first-design-which-kept-no-log) rule for sites. From there a block can be enlarged, or its allocation failed, but the read cannot fail. So a length of -1, an older object and a null pointer end the process, as 29 of 72 attacks did in that trial.
+
+**A forked standby** would run the recorded calls again, at the alert level, once a request came near. We built only what it must pay while nothing is near: a fork at intervals, and a copy of each read and wait. That is in the history, as "Try the least cost of undo by a forked standby". It was preloaded into dormant servers, so these are upper bounds.
+
+| Share of the plain build's speed, by processor time | nginx | Redis, with 35 MB |
+|---|---|---|
+| Dormant | 0.92 | 0.96 to 0.97 |
+| A fork after each 0.1 s of work | 0.80 | 0.68 |
+| ... each 0.25 s | 0.88 | 0.81 |
+| ... each 2 s | 0.90 | 0.92 |
+| Most MB with that, and dormant | 110, 46 | 58, 35 |
+| Quiet, with the log | 0.68 to 0.71 | 0.70 to 0.82, in the first table |
+
+Each is the median of three rounds of `cordon-server-bench`, on four cores of a busy machine. The servers take turns, so an interval is the work done between forks. We take the cost for faults on pages that the fork shares, and so expect it to grow with a server's busy memory.
+
+So a standby could come within 0.02 to 0.04 of dormant, but only with seconds between forks. We did not build the rest, for these reasons.
+
+- **It covers two of the five servers at most.** No second run can repeat what another thread or process wrote. PostgreSQL and PHP's cache share memory, and HAProxy usually has threads. So do nginx with a shared zone, and Redis once a background thread works. The log would have to stay for them all.
+- **Each time that a request comes near, all clients wait** while up to 2 s of work is run again. An attacker can do that with a harmless request, once for each return to plain code.
+- **The record must have every call,** including those that the C library and OpenSSL make for themselves. One that it lacks gives the server other memory than its clients were told of.
+
+One kind of signature does go without the log now: [that for unwritten bytes](new-kinds-of-fault.md#unwritten-bytes), which stops no request.
+
+### What is left in the quiet level
+
+A quiet nginx at 10f9e236 took 62,800 instructions a request, a dormant one 35,000 to 37,600, and the plain build 26,200. A tracer stepped through 20 to 40 requests of each.
+The runtime has 22,600 of the first: about 7,500 for pools' stand-ins, which a dormant server also pays, 3,300 to save ranges, 3,100 for variables' records and 2,400 to follow returns. But those are 20 to 70 calls each, of 30 to 130 instructions, and we found nothing to take out that would give 0.01.
+
+| Share of a quiet server's samples in `perf` | The kernel | Its copies | The runtime | The runtime's largest part |
+|---|---|---|---|---|
+| HAProxy | 49% | 28% | 19% | Atomic loads, 2% |
+| PostgreSQL | 16% | 67% | 9% | Variables' records, 2% |
+
+So PostgreSQL would be slow even with no runtime. No function of its own has more than 2.2%, which we take for misses of the instruction cache.
+In one round of a second on a busy machine, it kept 0.74 dormant and 0.37 quiet. PHP kept 0.85 and 0.43, and did not report itself alert.
+
 ## A patched server
 
 A server whose build lacks both halves of every signature is dormant, and records nothing. But a name is a position in a function, so most patches keep the object's.
