@@ -141,7 +141,8 @@ async def is_answered(endpoint: Endpoint, request: bytes, seconds: float) -> boo
     return False
 
 
-async def bystand(endpoint: Endpoint, script: Callable[[str], Exchanges], times: Iterable[float]) -> Counter[str]:
+async def bystand(endpoint: Endpoint, script: Callable[[str], Exchanges], times: Iterable[float],
+                  patience_s: float = REPLY_TIMEOUT_S) -> Counter[str]:
     """Sends a request at each of the times, and counts the replies that are right, wrong and lost.
 
     It keeps its connection until the script ends or a request fails, and then starts afresh under a new name.
@@ -160,7 +161,7 @@ async def bystand(endpoint: Endpoint, script: Callable[[str], Exchanges], times:
                 exchange = next(exchanges)
             request, ending, expected = exchange
             link.write(request)
-            reply = await asyncio.wait_for(link.reader.readuntil(ending), REPLY_TIMEOUT_S)
+            reply = await asyncio.wait_for(link.reader.readuntil(ending), patience_s)
             outcome = "right" if re.fullmatch(expected, reply, re.S) else "wrong"
         except (OSError, EOFError, asyncio.LimitOverrunError):
             outcome = "lost"

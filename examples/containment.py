@@ -13,7 +13,7 @@ from functools import partial
 
 import clients
 import hosts
-from driver import outcomes, within
+from driver import outcomes
 from protected import Protected
 from servers import Guarded
 
@@ -34,13 +34,14 @@ def variants(example: Protected, bug: str, purpose: str, count: int, prefix: byt
 
 
 def await_service(server: Guarded) -> None:
-    """A server may take connections before it serves them, as PostgreSQL does."""
-    def is_served() -> bool:
-        script = partial(server.recipe.bystander, server.example)
-        return asyncio.run(clients.bystand(server.bystanders_endpoint, script, [time.monotonic()]))["right"] > 0
-
-    if not within(clients.REPLY_TIMEOUT_S, is_served):
-        raise RuntimeError(f"the server in {server.root} serves nobody")
+    """PostgreSQL and BIND take requests before they serve them. A refusal may never end as a right reply does."""
+    script = partial(server.recipe.bystander, server.example)
+    for patience_s in (0.05 * 2 ** turn for turn in range(9)):
+        asking = clients.bystand(server.bystanders_endpoint, script, [time.monotonic()], patience_s)
+        if asyncio.run(asking)["right"]:
+            return
+        time.sleep(patience_s)
+    raise RuntimeError(f"the server in {server.root} serves nobody")
 
 
 def earn_signatures(example: Protected, api: str) -> None:

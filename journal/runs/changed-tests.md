@@ -1235,8 +1235,6 @@ A second reader read these diffs, and did not run them.
 | The simulator's seed 35000000004 failed once the random stream had moved: "h5 enforces bug 1 again, on a certificate from before its revocation". The trace shows that h5 completed a new certificate, at a later height, with a seal that it had yet to send. The checker allowed for that in the line before, and not in this one. It now also counts the height of the host's own newest certificate | **Changed after it failed.** A second reader accepts it, and did not read the trace. It is **narrower** only for a member that has its own voucher, and whose newest certificate lists the signature at a height after its latest entry |
 | `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in four of them | Stricter |
 
-| `a_lone_signature_brings_most_hosts...` counted four messages at one phase of the pulse. It now tries five phases, allows four at most, and wants three in two of them | Stricter |
-
 ## Changes with the ending of workers
 
 | Change | Verdict |
