@@ -52,7 +52,8 @@ An effect on the object is due once, and any other is due at each call. So the f
 The tester then had `lock_release(text->lock)` pass for a release, which hung a server that used to run on. So a release is now skipped only if it cannot run, where the worker used to end, and such a name does not count. A callback that unlocks for the caller would still hang the server then.
 
 Both rules have tests in `leaking.rs`, which fail without them.
-The lab's outbreak of that bug alone, with 24 hosts, ten servers and seed 3, lost three servers before and none after.
+The lab's outbreak of that bug alone, with 24 hosts, ten servers and seed 3, lost three servers before and none after the first version. With the last, the trial with `--seed 5527 --variants 7` passes.
+With the other agents paused, so that no second signature could come, 14 variants ended four fresh servers before and none after. Three of those had first used the name at an unsigned site. That use still goes ahead after its hold.
 
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 

@@ -1,7 +1,7 @@
 # Why stopped requests ran on
 
 At 40,000 hosts, about half of the stopped attacks ran on: the fault was made harmless, but the request was not undone. There were five causes. Three are mended or nearly so, one is OpenSSL's assembly, and in the last the request is over before its fault.
-We found no safe general rule that stops a request which cannot be undone.
+We found no rule that is safe for every server and stops a request which cannot be undone. A worker with one client can be ended, if its owner allows.
 
 ## The causes
 
@@ -22,9 +22,24 @@ Each cell is how many of 100 attacks ran on, by `examples/run contain SERVER WOR
 | | `keep-alive-header`, after the reply | 91 | 91 | |
 | | `long-upload-name`, once the file is stored | 100 | 100 | |
 
-OpenSSL's "before" is from [the earlier run](../runs/real-path-at-forty-thousand.md), and was not repeated. What is left there is probably its ciphers and hashes in assembly, which make a session's id or follow a first hello. We did not trace it. That client is cut before the server answers it.
+OpenSSL's "before" is from [the earlier run](../runs/real-path-at-forty-thousand.md), and was not repeated. What was left there is [traced below](#the-second-count).
 
 The last three are a sixth of that run's bugs. Their requests were ordinary ones, and had been served. They still count as `ran_on`, which is true.
+
+## The second count
+
+At the next run of that size, a third of the attacks ran on. A build that printed the call which had closed the log then took 40 variants of each bug. Each cell is how many ran on, in one run on a loaded machine.
+
+| Bugs | Cause | Before | After | Change |
+|---|---|---|---|---|
+| nginx's three whose fault follows their work | The reply had gone, or the file was stored | 116 of 120 | | None |
+| nginx's other four | The first use of a pattern in a worker, and calls for a back end | 12 of 160 | | None |
+| Redis's `stale-name` | All 40 had been undone. The name's second release, as the client was freed, was counted as a further attack | 24 of 40 | 0 | A release of the block that was last stopped, outside any request, belongs to that attack. **This mends a count, and stops nothing more** |
+| Redis's other four | | 0 of 160 | | |
+| OpenSSL's three overruns | A new session's id, made with AES in assembly | 27 of 120 | 0 | `examples/openssl/hook.patch` |
+| OpenSSL's `stale-responders` | Its first fault comes as the connection is freed | 20 of 40 | 20 | None |
+
+So about a fifth of those 17 bugs' attacks should still run on, nearly all because the request is over before its fault. Holding back every reply until its handler ends would make those undoable. We did not build it: a held write must be reported as whole before the kernel has taken it, and such a request was an ordinary one.
 
 ## Rules that we rejected
 
@@ -45,6 +60,26 @@ With the signal, nine attacks on PostgreSQL 15 were each an `INSERT` that overra
 
 The signal waits for the next commit, because any signal gives up the checkpoint, and an enlarged block may have to grow again.
 
+## Ending a worker at once
+
+Postfix leaves its commands by `longjmp`, Exim reads through GnuTLS, and PHP's scripts use shared memory, so none can be undone or take the hook. But each worker has one client, and may crash at any moment. `-fcordon-end-workers=now` ends it in place of running on.
+It is no default, for the reason above: a request that cannot be undone has by then done a part of its work.
+
+| Attacks under `examples/run contain --seconds 2` | Ran on before | Now |
+|---|---|---|
+| Exim | 800 of 800 | 0 of 800 |
+| Postfix | 28 of 28, in a trial | 0 of 800 |
+| PHP-FPM's script | 14 of 14, in a trial | 0 of 200 |
+
+We got two things wrong on the way.
+
+- **The client is not always the last thing read.** `smtpd` asks other programs between a command and its fault, and so was never ended. The rule now looks for the process's only client.
+- **Status 86 made it worse.** Postfix's master stops starting a service if a worker fails on its first job, for a minute by default. Even with 1 s, other clients lost 544 of 20,000 requests. A worker that accepts its own clients now ends with 0, and none was lost. One that was forked for a job keeps 86, since its parent could take 0 for success.
+
+Each attack now costs a new process. An ended `cleanup` probably leaves its unfinished file in the queue, as a crash would.
+
+A hook does not help here even where it fits, since a block is enlarged before the hook is asked to give up work that cannot be undone. Asking first would need a new contract, because today's hooks may clear up before they refuse.
+
 ## A null pointer in a teardown
 
 In public-24 a back end closes, and the handler that clears up stores through null. A failed read would take the same path, so nothing can be undone, and each attack ended the server.
@@ -56,6 +91,16 @@ Armed servers took 57 of 32,168 attacks in that run, and those listed were varia
 It noticed all 246 that made a fault, and stopped 244. The first long read with a second name was held, and signed within the hold. The other two were [short reads](short-reads.md), which show only zeros and can get no signature. About two in five of that bug's faults are short.
 
 So the 57 are probably short reads, and holds that outlasted their second. We do not have those inputs. A cure for the first would stop short reads at places that no signature names, which drops legitimate requests.
+
+With the lab's 33 variants of that bug and 24 hosts, we later had such inputs. There are three kinds of answer.
+
+| Answer | Variant | Is it wrong? |
+|---|---|---|
+| A server takes it | A read of 1 byte, with another site and object. This is by its replay, and was not seen in those runs | No. It shows a zero |
+| A server takes it after a hold | A read of 50 to 80 KB, with another site and object. Its second signature came after about 3 s on four loaded cores | **It is a real leak, and one such read crashed Redis.** It is [the known limit](../bugs/variants-that-a-signature-misses.md) of a signature's name, and only a quicker search narrows it |
+| A guard says `unchecked` | The same three. The replay finds the read, which no signature covers and a guard never reports. Two then do not finish, which reads as `over_budget` | No. The guard does not vouch for it |
+
+A server could stop such a request once its own agent has reproduced the fault, with no signature yet. That gives up the rule that only the committee makes a server stop a read, so we left it.
 
 ## Tests
 
