@@ -1,5 +1,6 @@
 //! What hosts send and how often they wake when hundreds of them share a slow core.
 
+use cordon_host::{Input, Message, gossip};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
@@ -45,4 +46,40 @@ fn a_slow_core_makes_no_more_work_even_with_a_tenth_of_the_hosts_down() {
     );
     assert!(quick.messages <= 40.0, "{quick:?}");
     assert!(slow.last <= ms(2000), "{slow:?}");
+}
+
+/// A leaf reads nothing during three lone signatures, and then all of it in one turn. `spoil` may alter each message.
+/// Returns how many seals it then checks, and how many blocks it has.
+fn backlog(spoil: impl Fn(&mut gossip::Message)) -> (usize, u64) {
+    let mut world = World::start(&genesis(400, HOUR), |_| true);
+    world.run(ms(3000));
+    let parent = |it: &HostId| world.hosts[it].overlay().parent;
+    let is_leaf = |it: &HostId| parent(it).is_some_and(|it| world.ordinary().contains(&it));
+    let leaf = world.ordinary().into_iter().rfind(is_leaf).unwrap();
+    world.stalled = ([leaf].into(), world.now() + ms(10_000));
+    world.sockets.insert(leaf, Vec::new());
+    for bug in 1..=3 {
+        world.detect(world.ordinary()[0], input(bug, 1, 100));
+        world.run(ms(1000));
+    }
+    world.seals_checked.clear();
+    for (from, mut message) in world.sockets.remove(&leaf).unwrap() {
+        if let Message::Gossip(message) = &mut message {
+            spoil(message);
+        }
+        world.step(leaf, Input::Message { from, message });
+    }
+    world.step(leaf, Input::Tick);
+    (world.seals_checked[&leaf], world.hosts[&leaf].chain().height().0)
+}
+
+#[test]
+fn a_host_that_is_behind_checks_its_blocks_under_the_seals_of_the_last() {
+    assert_eq!(backlog(|_| ()), (21, 3));
+    let without_a_quorum = backlog(|message| {
+        if let gossip::Message::Blocks { first: Height(3), blocks, .. } = message {
+            blocks[0].certificate.signers = 1;
+        }
+    });
+    assert_eq!(without_a_quorum.1, 0, "nothing is installed on a false last block");
 }
