@@ -40,8 +40,10 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Hash chains in the pulse](hash-chains.md): an idle host checks hashes and not seals, and why blocks do not ride in the pulse.
 - [Enforcing on the voucher](enforcing-on-the-voucher.md): a lone signature is enforced one trip sooner, and hosts hand back a voucher that nothing follows.
 - [What a signature costs a host](what-a-signature-costs.md): wake-ups outweigh the checks, and shorter gaps in a burst are worse.
-- [A late pulse on a busy machine](lateness-makes-no-work.md): late timers buy peers time, first grafts are short, and the flood has three widths.
+- [A late pulse on a busy machine](lateness-makes-no-work.md): late timers buy peers time, first grafts are short, and the flood has three widths. *Superseded.*
 - [Crowded machines repair more slowly](crowded-machines.md): repair slows down with a host's own delay, the roster is hashed once for each machine, and the lab can starve hosts.
+- [Leaves only listen](leaves-only-listen.md): branches send the spare copies, and repair counts no time that a host has waited for a core.
+- [Two checks for a lone signature](two-checks.md): its block begins at once, leaves skip its certificate, a backlog is one check, and a multi-signature is rejected.
 - [From a certificate to the last host](certificate-to-last-host.md): the roofline, turns at full weight, and a narrow flood where the tree works.
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
 - [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.

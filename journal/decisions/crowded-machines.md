@@ -3,7 +3,7 @@
 A host whose timers fire late spaces out its grafts and polls by 32 times that delay. The hosts of one machine hash the roster once between them.
 The lab can starve hosts of processor time, and runs the hosts of a very crowded machine at one address and from huge pages.
 
-**At full size this did not end the collapse under thirty bugs,** and [may have made it worse](../runs/crowded-at-forty-thousand.md#thirty-bugs-before-and-after-slower-repairs).
+**At full size this did not end the collapse under thirty bugs,** and [may have made it worse](../runs/crowded-at-forty-thousand.md#thirty-bugs-before-and-after-slower-repairs). The pause has since been [removed](leaves-only-listen.md).
 
 All local figures are from four cores of a virtual machine whose other cores, and at a low priority these too, were busy with compilers. Each is one run unless it says otherwise.
 

@@ -3,6 +3,8 @@
 A host whose own timer fires late gives its parent and its neighbours that much more time, and a first graft lasts only for the pulse that is late. A host floods a certificate to one neighbour, and to six only if the tree has lately failed nearby.
 A stall of a machine then costs no further messages, where it tripled those of the next six seconds.
 
+**The allowance, the grafts and the three widths are [superseded](leaves-only-listen.md).**
+
 ## The problem
 
 We captured the datagrams of 600 hosts on four shared cores, during four lone signatures. After the second, a pulse was 200 ms late everywhere, because the hosts were waiting for cores. Each host then asked its neighbours to push to it, and they did for 5 s.
