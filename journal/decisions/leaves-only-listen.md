@@ -28,10 +28,10 @@ These are counts in virtual time. `crowded.rs` in the host's tests has 333 hosts
 
 | A turn takes, µs | 1 | 600 | 1,200 | 2,000 |
 |---|---|---|---|---|
-| Messages to a host, with none down: before | @0A | @0B | @0C | @0D |
-| ... after | 37.3 | 37.3 | 37.5 | 37.7 |
-| With a tenth down: before | @1A | @1B | @1C | @1D |
-| ... after | 36.7 | 36.7 | 36.9 | 36.8 |
+| Messages to a host, with none down | 37.3 | 37.3 | 37.5 | 37.7 |
+| ... with a tenth down | 36.7 | 36.7 | 36.9 | 36.8 |
+
+The old code ran only with one plain queue for the core. In the first column, where that makes no difference, it had 36.3 and 59.2.
 
 **It depends on branches going first.** With one plain queue for the core, messages still rose to 47 at 600 µs and 83 at 2,000, as against 52 and 77 before. The last host then took 1.4 s at 2,000 µs, as against 1.0, because the old flood let leaves overtake their branch.
 
@@ -44,10 +44,11 @@ These are counts in virtual time. `crowded.rs` in the host's tests has 333 hosts
 | Pulses in an idle second, where 95,000 are needed | 120,000 to 156,000 | 101,000 to 102,000 |
 | Grafts in an idle second | 4,000 to 9,500 | 3,500 to 4,100 |
 | Last host of 32 bugs in a second, ms | 733 | 674 |
-| ... with traitors, junk and 30% bad relays | @ATT | 907 |
-| ... when half of the hosts fall silent | @SIL | 1,187 |
+| ... with traitors, junk and 30% bad relays | 536 | **907** |
+| ... when half of the hosts fall silent | 980 | **1,187** |
 
-The 3,800 grafts are what loss explains: 1% of 95,000 pulses are lost, a fifteenth of those for a whole branch, and each host asks two peers. So round trips of 340 ms do not look like lateness.
+**The last two rows got worse,** and are still within their 2 s. Under that attack 99.9% of the hosts took 494 ms, against 535, and a few probably waited for a pulse, since fewer copies reach a host whose branches all lie. The old code ran those two trials by themselves.
+Loss alone explains 1,900 of the grafts, since each lost pulse is asked of two peers. In all, one pulse in fifty draws a request, so round trips of 340 ms hardly look like lateness. We did not run 500,000 simulated hosts again.
 Half of the simulator's pulses are sealed, since it delivers a member's two forms in either order. That was so before, and a network that keeps their order does not do it.
 
 ## Options
@@ -62,3 +63,5 @@ Half of the simulator's pulses are sealed, since it delivers a member's two form
 ## What we had not foreseen
 
 **The standing grafts also served hosts that had missed a handover,** whose tree is out of date. Two tests of looking ahead failed. Such a host now asks all its nearby hosts to foster it, and each gives it any certificate of the last 2 s.
+
+`testing/bench/load/rolling.py` upgraded 216 hosts from 0.3.0 to 816a1960 on four loaded cores, and both programs' audits passed. The slowest old host enforced a bug after 658 ms once new hosts ran, and the slowest new one after 530.

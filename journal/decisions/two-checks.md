@@ -15,7 +15,18 @@ These are counts for the median leaf in virtual time, with no loss and 80 ms bet
 | Messages sent | 1 | 0 |
 
 A lone signature starts no new hash chains, before or now. The block and any certificate arrive with a pulse, so only the voucher wakes the leaf.
-@COST
+
+`host_cost.py` ran 500 real hosts in two datacenters, once with each program, on four cores that tests were also using at a low priority. The new program has all of that day's other changes too, such as fewer threads.
+
+| The median host | 10f9e236 | 816a1960 | Target |
+|---|---|---|---|
+| A signature: processor time, ms | 2.84 | 2.34 | 0.5: missed |
+| ... wake-ups | 11.3 | 5.3 | |
+| ... datagrams, of which the block has three | 8.3 | 6.0 | 3: missed |
+| An idle second, ms | 0.29 | 0.31 | 0.3 |
+| The last host, ms | 268 | **368** | |
+
+**The last host was later.** The likely reason is that 31 members share those four cores, and now order the block while the voucher spreads. That would be about 10 ms on 32 cores, and nothing where members have machines of their own. We did not measure either.
 
 ## Each change
 
