@@ -37,11 +37,29 @@ Half of PostgreSQL's first searches then failed their last check, and began agai
 
 ## Measurements
 
-The example `search` of `cordon-replay` minimised two saved reports of each bug, on four cores of a loaded machine. 10f9e236 was a release build and had one run. This one was a debug build, and had three to five.
+All ran on four cores of a machine with a load of 30 to 280, so the times are only bounds. The example `search` of `cordon-replay` minimised two saved reports of each bug. 10f9e236 was a release build, and the others were debug builds.
 
-| | Before: ms | Processor ms | After: ms | Processor ms |
-|---|---|---|---|---|
-| sshd, before its login | 600 to 659 | 1,850 to 1,910 | 124 to 244 | 340 to 600 |
-| sshd, behind it | 2,729 to 2,892 | 7,680 to 8,160 | 286 to 336 | 650 to 790 |
-| PostgreSQL, before its login | 3,498 to 3,642 | 10,880 to 11,330 | 607 to 748 | 1,640 to 2,010 |
-| PostgreSQL, behind it | 4,375 to 5,249 | 13,710 to 16,570 | 599 to 800 | 1,700 to 2,290 |
+| Milliseconds, and then processor milliseconds | 10f9e236 | ca53de30, which could leak | With the mended rule |
+|---|---|---|---|
+| sshd, before its login | 600 to 659; 1,850 to 1,910 | 124 to 244; 340 to 600 | 292 to 300; 490 to 520 |
+| sshd, behind it | 2,729 to 2,892; 7,680 to 8,160 | 286 to 336; 650 to 790 | 448 to 469; 890 to 920 |
+| PostgreSQL, before its login | 3,498 to 3,642; 10,880 to 11,330 | 607 to 748; 1,640 to 2,010 | Not run |
+| PostgreSQL, behind it | 4,375 to 5,249; 13,710 to 16,570 | 599 to 800; 1,700 to 2,290 | 1,775; 5,600, for one report under `perf` |
+| Exim, a subject behind `STARTTLS` | 626 to 658; 1,380 to 1,530 | | 212 to 228; 590 to 640 |
+| Postfix's `cleanup`, one report | 1,522 to 1,746; 4,150 to 4,250 | | 670 to 834; 2,530 to 3,050 |
+
+The last column also has other changes to the minimiser, which added up to a half to the trials. At first the mended rule made `cleanup` twice as slow as 10f9e236, since each of its trials writes to its master. A whole replay of a worker has no master either, so the rule now applies only if the opening has forked.
+
+`examples/run trial` with eight hosts and `--seed 8841` ran once for each release build, on servers that 10f9e236 had compiled from clean.
+
+| From the attack until all are armed, ms | 10f9e236 | c9d2dc43 |
+|---|---|---|
+| sshd, before and behind its login | 1,027 and 5,321 | 551 and 1,111 |
+| PostgreSQL, before and behind its login | 5,634 and 6,406 | 1,096 and 2,245 |
+
+## What stands in the way of 1 s
+
+- **PostgreSQL's helpers wake by their own timers** within the 1.7 s that follow a transcript. So each refusal that leaves its back end alive is played again in the whole server: 39 of 140 trials, and nine tenths of their time.
+- **A whole replay of it has no large part.** Two thirds are in the kernel, for faults, forks and copies of files.
+- **The last check and each witness and member** still play the whole server, twice if it has missed a file.
+- **Postfix's `cleanup` needs nearly 800 trials,** which no snapshot makes fewer.

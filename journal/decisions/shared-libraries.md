@@ -38,4 +38,8 @@ A service with no checked library costs one look at its head. The loans are work
 
 The calls come from a further start of the server, in which the replay library loads the unwinder early. No verdict rests on them, so witnesses pay nothing.
 
+## A real library
+
+Debian's zlib, with a planted overrun, was rebuilt by the manual's `cordon wrap dpkg-buildpackage`, and two small services loaded it. One was attacked, and the other then dropped a variant and went on serving. `explain` named `libz.so.1`, the package `zlib 1:1.2.13.dfsg-1+deb12u1`, and `inflate` among the calls. A crash before the signature showed as a gap with its place, and so did the return of the stock library.
+
 **Test.** `testing/known-bugs/run sandbox-530`.

@@ -109,9 +109,11 @@ impl<'a> Shortcut<'a> {
         let outcome = opening.and_then(|opening| {
             let session = whole.session(opening)?;
             let outcome = play(&session).inspect_err(|_| whole.sessions.forget(opening)).ok()?;
-            let was_alone = outcome.uptime_ns < session.alone_until_ns
-                && !outcome.outlook.has_stirred_others
-                && !outcome.heard.has_met_limit();
+            let was_alone = session.alone_until_ns.is_none_or(|until_ns| {
+                outcome.uptime_ns < until_ns
+                    && !outcome.outlook.has_stirred_others
+                    && !outcome.heard.has_met_limit()
+            });
             let counts = match (&outcome.stop, self) {
                 (Some(Stop::Faulted), Self::ForFault) | (_, Self::Alone) => true,
                 (_, Self::ForFault) | (Some(Stop::Failed(_) | Stop::Hung), _) => false,
@@ -222,7 +224,7 @@ impl Snapshot {
                 let others = watch.tasks.processes().into_iter().filter(|it| *it != process);
                 others.for_each(|it| signal(it, libc::SIGKILL));
                 let mut session = self.of_session(watch, fork.id, root, opening)?;
-                session.alone_until_ns = alone_until_ns;
+                session.alone_until_ns = has_forked.then_some(alone_until_ns);
                 return Ok(Some(session));
             }
         }

@@ -124,8 +124,9 @@ pub struct Snapshot {
     pub(super) can_rewind: bool,
     pub(super) has_sessions: bool,
     pub(super) sessions: Sessions,
-    /// For a session, the uptime at which the first of the server's other processes would wake by itself.
-    pub(super) alone_until_ns: u64,
+    /// For a session, the uptime at which the first of the server's other processes would wake by itself. It is `None` if
+    /// the whole server has no other.
+    pub(super) alone_until_ns: Option<u64>,
     pub unknown_paths: BTreeSet<String>,
     pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
@@ -271,7 +272,7 @@ impl Snapshot {
             refused: watch.heard.refused,
             has_sessions: watch.heard.has_sessions && watch.harness.is_none(),
             sessions: Sessions::default(),
-            alone_until_ns: u64::MAX,
+            alone_until_ns: None,
             harness: watch.harness,
             supplies,
             maker,
