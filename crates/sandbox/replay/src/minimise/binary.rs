@@ -96,11 +96,7 @@ impl Search<'_> {
             .map(Vec::from_iter)
             .collect();
         let patches = Vec::from_iter(patches.into_iter().map(|it| it.1));
-        self.patch_from(first, kept, &patches)?;
-        // Several tags may each be spare, and yet not all become the same one. A higher tag is more often unknown.
-        let others = self.rivals().filter(|it| it.bytes == [1]);
-        let others = others.map(|it| Patch { places: it.places.clone(), bytes: vec![b'0'] });
-        self.patch(kept, &Vec::from_iter(others))
+        self.patch_from(first, kept, &patches)
     }
 
     pub(super) fn binary_bytes(&self, kept: &[usize]) -> usize {

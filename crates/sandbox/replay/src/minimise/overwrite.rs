@@ -40,16 +40,8 @@ pub(super) struct Refused {
     original: Bytes,
     /// How many times the draft had changed by then, if the trial was one on whose word a part may stay.
     changes: Option<u64>,
-    likelihood: Likelihood,
-}
-
-/// How likely a patch is to be taken by the last step. The likeliest comes first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Likelihood {
-    /// It was spare once, and stays only because of another patch.
-    Rival,
-    Untried,
-    Refused,
+    /// Whether it has yet to be tried, or was spare once and stays only because of another patch.
+    is_likely: bool,
 }
 
 impl Patch {
@@ -158,21 +150,11 @@ impl Search<'_> {
         self.refused.iter().map(|it| &it.patch).chain(&self.untried)
     }
 
-    /// Those that were spare by themselves, but not with some other.
-    pub(super) fn rivals(&self) -> impl Iterator<Item = &Patch> {
-        self.refused.iter().filter(|it| it.likelihood == Likelihood::Rival).map(|it| &it.patch)
-    }
-
     /// Leaves these to the last step, which would try them again in any case.
     fn defer(&mut self, patches: impl IntoIterator<Item = Patch>) {
         for patch in patches {
             let original = patch.target(&self.draft);
-            self.refused.push(Refused {
-                patch,
-                original,
-                changes: None,
-                likelihood: Likelihood::Untried,
-            });
+            self.refused.push(Refused { patch, original, changes: None, is_likely: true });
         }
     }
 
@@ -254,12 +236,8 @@ impl Search<'_> {
         let is_new =
             |it: &&Patch| !self.unlevelled.contains(&((*it).clone(), it.target(&self.draft)));
         let patches = Vec::from_iter(patches.iter().filter(is_new).cloned());
-        // Once some have failed, those that are left seldom all succeed.
-        let first = match self.unlevelled.is_empty() {
-            true => split(&(0..patches.len()), 1).map(Vec::from_iter).collect(),
-            false => even_groups(patches.len()),
-        };
-        let (refused, _) = self.try_patches(first, kept, &patches, Parts::StandIns)?;
+        let all = split(&(0..patches.len()), 1).map(Vec::from_iter).collect();
+        let (refused, _) = self.try_patches(all, kept, &patches, Parts::StandIns)?;
         self.unlevelled.extend(refused.into_iter().map(|it| (it.patch, it.original)));
         Ok(())
     }
@@ -286,11 +264,7 @@ impl Search<'_> {
                 original: patch.target(&self.draft),
                 patch,
                 changes: is_final.then_some(changes),
-                likelihood: if stayed.rivals.contains(&nth) {
-                    Likelihood::Rival
-                } else {
-                    Likelihood::Refused
-                },
+                is_likely: stayed.rivals.contains(&nth),
             }
         });
         Ok((refused.collect(), stayed.parked))
@@ -304,25 +278,22 @@ impl Search<'_> {
     fn retry_refused(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
         let before = self.changes;
         self.refused.retain(|it| it.patch.target(&self.draft) == it.original);
-        self.refused.sort_by_key(|it| it.likelihood);
+        self.refused.sort_by_key(|it| !it.is_likely);
         loop {
             let at_once = RETRIES_AT_ONCE.max(self.refused.len() / RETRIES_AT_ONCE);
             let stale = self.refused.extract_if(.., |it| it.changes != Some(before)).take(at_once);
             let (patches, rivals): (Vec<_>, Vec<_>) =
-                stale.map(|it| (it.patch, it.likelihood == Likelihood::Rival)).unzip();
+                stale.map(|it| (it.patch, it.is_likely)).unzip();
             if patches.is_empty() {
                 return Ok(false);
             }
             let (mut refused, _) =
                 self.try_patches(each_alone(patches.len()), kept, &patches, Parts::Contents)?;
             for it in &mut refused {
-                if patches
+                it.is_likely |= patches
                     .iter()
                     .zip(&rivals)
-                    .any(|(patch, is)| *is && patch.places == it.patch.places)
-                {
-                    it.likelihood = Likelihood::Rival;
-                }
+                    .any(|(patch, had)| *had && patch.places == it.patch.places);
             }
             self.refused.extend(refused);
             if self.changes != before {
