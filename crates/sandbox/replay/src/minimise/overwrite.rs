@@ -22,8 +22,8 @@ use crate::sandbox::Ending;
 
 /// The last step's rounds have this many trials, or so great a share of them.
 const RETRIES_AT_ONCE: usize = 8;
-/// More probes than this are first tried in groups.
-const PROBES_DEFERRED_MAX: usize = 64;
+/// Once a probe has been spare, many bytes may be. More than this are first tried in groups.
+const OPENED_BYTES_DEFERRED_MAX: usize = 64;
 
 /// The same bytes are to be written at each place.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -112,19 +112,21 @@ impl Search<'_> {
         kept: &[usize],
         words: &BTreeSet<(Vec<Place>, Bytes)>,
     ) -> Result<bool, GaveUp> {
-        let mut patches = Vec::new();
+        let (mut patches, mut deferred_max) = (Vec::new(), TRIED_PARTS_MAX);
         for (places, original) in words {
             let word =
                 self.draft.contents(places[0].0).slice(places[0].1..).slice(..original.len());
             if !self.stand_ins.contains(&word[..]) {
                 patches.extend(tagged::patches(places, &word, original));
+                deferred_max =
+                    if word == original { deferred_max } else { OPENED_BYTES_DEFERRED_MAX };
             }
         }
         let known = HashSet::<_>::from_iter(self.patches_that_failed());
         patches.retain(|it| !known.contains(it));
         let before = self.changes;
         // Few probes are spare, so they may as well wait for the last step.
-        if patches.len() <= PROBES_DEFERRED_MAX {
+        if patches.len() <= deferred_max {
             self.defer(patches);
         } else {
             self.patch(kept, &patches)?;
