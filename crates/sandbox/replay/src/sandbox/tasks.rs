@@ -12,30 +12,19 @@ use rustix::process::{Pid, setpriority_pgrp};
 
 use super::wire::WAKE_SIGNAL;
 
-/// Three files of each of this many threads stay open. Any others are opened for each reading.
-const OPEN_FILES_MAX: usize = 21;
+/// Two files of each of this many threads stay open. Any others are opened for each reading.
+const OPEN_FILES_MAX: usize = 32;
 /// A status is longer only if the agent is in hundreds of groups.
 const STATUS_BYTES: usize = 4096;
 
-#[derive(Default)]
 struct Thread {
     process: i32,
     id: i32,
     status: Option<File>,
     call: Option<File>,
-    turns: Option<File>,
-    /// How it looked when the server was last idle. Most threads take no part in a request, and a status is costly.
-    rest: Option<Look>,
 }
 
-#[derive(Clone)]
-struct Look {
-    /// The scheduler's counts, which change whenever the thread gets a processor. Some kernels keep none.
-    turns: Option<[u8; 64]>,
-    status: Status,
-}
-
-#[derive(Clone, PartialEq)]
+#[derive(PartialEq)]
 struct Status {
     state: u8,
     parent: i32,
@@ -89,7 +78,7 @@ impl Tasks {
 
     /// Spares a listing, if the caller knows that the root has one thread and no child.
     pub fn assume_alone(&mut self) {
-        self.threads = vec![Thread::new(self.root, self.root)];
+        self.threads = vec![Thread { process: self.root, id: self.root, status: None, call: None }];
         self.stale = false;
     }
 
@@ -131,11 +120,10 @@ impl Tasks {
                 fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten()
             {
                 let Ok(id) = entry.file_name().to_string_lossy().parse() else { continue };
-                let mut thread = Thread::new(process, id);
+                let mut thread = Thread { process, id, status: None, call: None };
                 processes.extend(thread.children().into_iter().flatten());
                 if self.threads.len() < OPEN_FILES_MAX {
                     (thread.status, thread.call) = (thread.open("status"), thread.open("syscall"));
-                    thread.turns = (id != process).then(|| thread.open("schedstat")).flatten();
                 }
                 self.threads.push(thread);
             }
@@ -164,20 +152,15 @@ impl Tasks {
             return false;
         }
         self.list();
-        let Some(looks) = self.sleepers() else { return false };
-        let statuses = |looks: &[Look]| Vec::from_iter(looks.iter().map(|it| it.status.clone()));
-        let before = statuses(&looks);
+        let Some(before) = self.sleepers() else { return false };
         let is_blocked =
             |(thread, status): (&Thread, &Status)| status.state != b'S' || thread.is_blocked();
         let idle = self.threads.iter().zip(&before).all(is_blocked)
             && (!self.stale || self.lists_all(&before))
-            && self.sleepers().is_some_and(|after| statuses(&after) == before);
+            && self.sleepers().as_ref() == Some(&before);
         let mut own = self.threads.iter().zip(&before).filter(|it| it.0.process == self.root);
         self.root_has_ended = own.all(|(_, status)| status.state == b'Z');
         self.stale &= !(idle && self.told_of_threads);
-        if idle {
-            self.threads.iter_mut().zip(looks).for_each(|(thread, look)| thread.rest = Some(look));
-        }
         idle
     }
 
@@ -186,22 +169,15 @@ impl Tasks {
     }
 
     /// Returns each thread's status, if they all look asleep. One that the host has stopped will go on with its work.
-    fn sleepers(&mut self) -> Option<Vec<Look>> {
+    fn sleepers(&mut self) -> Option<Vec<Status>> {
         let look = |(nth, thread): (usize, &Thread)| {
-            let turns = thread.turns();
-            // It has not run since then. If it has been woken, it is no longer blocked.
-            let is_same =
-                |it: &&Look| it.status.state == b'S' && turns.is_some() && it.turns == turns;
-            if let Some(rest) = thread.rest.as_ref().filter(is_same) {
-                return Some(rest.clone());
-            }
             let status = thread.read();
             self.stale |= status.is_none();
             let is_suspended = self.suspended.contains(&thread.process);
             let status =
                 status.filter(|it| b"SZ".contains(&it.state) || (is_suspended && it.state == b'T'));
             self.busy = if status.is_none() { nth } else { self.busy };
-            status.map(|status| Look { turns, status })
+            status
         };
         self.threads.iter().enumerate().map(look).collect()
     }
@@ -324,16 +300,6 @@ impl Tasks {
 }
 
 impl Thread {
-    fn new(process: i32, id: i32) -> Self {
-        Self { process, id, ..Self::default() }
-    }
-
-    fn turns(&self) -> Option<[u8; 64]> {
-        let mut text = [0; 64];
-        let size = self.turns.as_ref()?.read_at(&mut text, 0).ok()?;
-        (!text[..size].ends_with(b" 0\n")).then_some(text)
-    }
-
     fn path(&self, file: &str) -> String {
         format!("/proc/{}/task/{}/{file}", self.process, self.id)
     }
@@ -412,7 +378,7 @@ impl Status {
 
 /// The children of a process's first thread.
 pub fn children_of(process: i32) -> Vec<i32> {
-    Thread::new(process, process).children().unwrap_or_default()
+    Thread { process, id: process, status: None, call: None }.children().unwrap_or_default()
 }
 
 pub fn signal(process: i32, signal: i32) {
