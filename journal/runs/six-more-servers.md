@@ -29,7 +29,7 @@ Times are from attack to immunity in ms, in the order of the trials. A trial giv
 ## What stands in the way of 1 s
 
 A server that forks for each client is not rewound, so each trial is a whole replay. One of PostgreSQL takes about 250 ms of processor time, by `perf`. Its snapshot comes before its helpers are forked, so each replay runs the start-up process again. About half goes to the new backend, which has no cache file to start from.
-The cure would be a snapshot of the session's own process, taken after the login and used only for a search's trials.
+The cure would be a snapshot of the session's own process, taken after the login and used only for a search's trials. [That was built later](../decisions/session-snapshots.md).
 
 ## Left to do
 
