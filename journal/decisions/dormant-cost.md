@@ -63,6 +63,7 @@ The stub's extra jump has a price. These are nginx's shares by processor time, f
 | A detector | 0.24 | 0.22 | |
 
 An alert server and a detector also pay for the notes of library calls.
+With links, `examples/run first-hit nginx --variants 60` gave [the same counts as before](quiet-level.md#speed) at both levels. Under `contain nginx --seconds 3`, 3,000 attacks ended no process, and all 150,000 replies to bystanders were right.
 
 **Five times is out of reach with these copies.** Of nginx's 13.3 MB, dormant code is 0.9, checked and quiet copies 4.8, resumed ones 2.7, and the tables of sites 3.3. A function that calls nothing has no resumed copy, and nothing at compile time says which others are cold. Any of them may be running when a named object is made.
 
