@@ -1123,6 +1123,7 @@ We did not find which change in between ended the miss, and made none for it. A 
 | Change | Verdict |
 |---|---|
 | `a_server_that_forks_for_each_client_has_ordinary_forks` expects no rewound trial, where it allowed 16 | Stricter |
+| `several_programs.py` also expects a check to give the reason `partial_replay` | Stricter, by a second reader |
 | `trials_short_of_threads.py` is new. It gives CI back a search whose trials are refused threads | It only adds. Nothing in it asserts that a trial was refused a thread, so on a machine with few cores it may pass without one |
 
 ## The quiet level that keeps its log
@@ -1218,6 +1219,7 @@ A second reader read these diffs, and did not run them.
 | Change | Verdict |
 |---|---|
 | `a_server_that_forks_for_each_client_has_ordinary_forks` asserted that no trial was rewound. Such a server's trials now are, so it asserts the opposite, under a new name. Its check for secrets is unchanged | As strict, by a second reader |
+| `several_programs.py` also expects a check to give the reason `partial_replay` | Stricter, by a second reader |
 
 ## Leaks of the search
 
