@@ -41,6 +41,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Enforcing on the voucher](enforcing-on-the-voucher.md): a lone signature is enforced one trip sooner, and hosts hand back a voucher that nothing follows.
 - [What a signature costs a host](what-a-signature-costs.md): wake-ups outweigh the checks, and shorter gaps in a burst are worse.
 - [A late pulse on a busy machine](lateness-makes-no-work.md): late timers buy peers time, first grafts are short, and the flood has three widths. *Superseded.*
+- [Fewer wake-ups for a signature](fewer-wake-ups.md): they are halved, and three quarters of the cost is on the engine's thread.
 - [Crowded machines repair more slowly](crowded-machines.md): repair slows down with a host's own delay, the roster is hashed once for each machine, and the lab can starve hosts.
 - [Leaves only listen](leaves-only-listen.md): branches send the spare copies, and repair counts no time that a host has waited for a core.
 - [Two checks for a lone signature](two-checks.md): its block begins at once, leaves skip its certificate, a backlog is one check, and a multi-signature is rejected.
@@ -173,6 +174,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Fuzzing](fuzzing.md): how fuzzed inputs get past the cryptography.
 - [Timing 40,000 hosts](lab-measuring.md): each host notes its own time, and the lab reads it afterwards.
 - [One scenario on many machines](lab-many-machines.md): how the lab's instances agree on faults and on clocks.
+- [The lab at half a million hosts](lab-at-half-a-million.md): a run goes on without its slowest machines, and its own work stays small.
 - [The lab, once hosts enforce before the log](lab-confirm-first.md): timing the two apart, and finding out why a host was late.
 - [The benchmark starts at the attack](real-path-benchmark.md): real servers in the lab, and where the time went.
 - [The audit](independent-audit.md): a second checker in Python that shares nothing with the code.
