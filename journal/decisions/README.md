@@ -120,6 +120,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The minimiser](minimiser.md): what may leave in a transcript when time is short.
 - [The search in rounds](search-in-rounds.md): trials in parallel, and a last step against the final evidence.
 - [The scout](scout.md): trials that are kept ready, guesses for idle cores, and what a search still costs.
+- [A search on one core](search-on-one-core.md): rewinders that are kept ready, and trials that share a core with their supervisor.
 - [A bound on trials](bound-on-trials.md): why replays alone give none, and what does.
 - [Rewinding](rewinding.md): a trial that borrows a fork's memory.
 - [Sessions' snapshots](session-snapshots.md): trials that begin behind a server's forks and its login.

@@ -37,3 +37,32 @@ A request that passes is one that the fault needs, which is what promise S11 ask
 
 - A request that draws no reply can stay, if it lies between two that draw none either, with no end of a line of text near it, and those have thousands of needed parts. It must also be shorter than about a fiftieth of them.
 - There is no bound if the needed parts are in thousands of requests or lines, are mixed with spare ones, or reach a server that cannot take them in pieces. Such an attack is signed late, or is logged as `unreproduced`.
+
+## The attacks that have no bound
+
+`testing/bench/search/hard.py` builds them. Each cell is one run on four cores of a loaded machine, with its replays and its seconds. The programs were 10f9e236 and 9bbea60d.
+
+| The fault needs | Before | After |
+|---|---|---|
+| 2,000 bytes behind a checksum | 2,234, 1.0 | **3,335,** 0.9 |
+| The same, with 10 ms of work for each message | 2,320, 9.2 | **3,388, 11** |
+| 32,000 such bytes, where the bound applies | 1,092, 0.8 | **1,701,** 0.9 |
+| Every other byte of 2,000 | 5,738, 2.5 | 4,623, 1.4 |
+| Every other byte of 32,000 | 59,679, 47 | 62,624, 23 |
+| 100 lines in one read | 314, 0.1 | **525,** 0.1 |
+| 1,600 lines | 6,108, 2.7 | 5,339, 1.7 |
+| 100 requests, each answered | 582, 3.8 | **864,** 2.1 |
+| 400 requests | No evidence after 20 s | 1,726, 14 |
+| 1,600 requests | Not run | No evidence after 20 s |
+| 64 bytes that a forking server reads one by one, as rsync does | 221, 0.3 | **385, 0.5** |
+| A recursion in 840 KB | 40, 0.2 | 40, 0.2 |
+
+The further replays look [inside words](../bugs/secret-that-counts-as-needed.md) and [for the ends of silent requests](../bugs/silent-request-with-a-checksum.md). A later change took the 100 lines to 416 and the 100 requests to 723.
+
+**None of these can be bounded while S11 holds.**
+
+- **Requests or lines.** Any one of n may be another client's, sent through a proxy. Dropping it together with any other loses the fault, so only the trial that lacks it alone tells the two inputs apart. A sample does not help, as it does inside one request, since the promise is about each request. That is n trials, and each plays n events.
+- **Needed parts among spare ones.** A trial keeps the fault only if it changes no needed part. If the attacker places half of n parts at random, the outcomes must tell n bits, and a trial tells at most one.
+- **A slow server.** A spare value of s bytes among n needed ones takes n/s trials to find, and each takes the server's time. To try every third byte would save two thirds, and would let values of two bytes stay. We did not take that.
+
+Only knowing whose the bytes are would give a bound, as if an operator vouched that no connection is shared. Until then such an attack is signed late or not at all, which is K6.

@@ -87,6 +87,8 @@ A tester found these, with victims' requests that the fault needs only for their
 
 ## What stands in the way
 
+[A later entry](search-on-one-core.md) has what came of these.
+
 - **A needed byte costs four to five trials,** and two is the least. OpenSSL's worst variants need 140 to 160, so their 800 trials are 350 ms of eight cores.
 - **Starting the rewinders takes about 35 ms, and checking them 30 to 50,** on these cores. A detector could keep its rewinders ready, and the sample could be played as a guess.
 - **The replays that first find the fault are serial,** and the patient search repeats the hasty one's. After a second, it also starts again at a lower priority.
