@@ -77,3 +77,9 @@ Each is reasoned.
 | Separate chains for the height and the certificate's number, to keep pulses hashed in a burst | A number of 0 is true only beside its own height, and a liar could pair it with an earlier one. A third kind of chain would mend that, for 22 of a burst's 138 seals a second |
 | Round 0 proposes the newest certificate's list | It would split less often. But a signature would wait for both gaps, which is about 970 ms at worst, as against 780 with a wasted round |
 | Fewer pulses | Liars could then keep news from a host for over the second that the deadline leaves. An idle leaf wakes twice a second, and its profile is flat |
+
+## The log can still be late under censors
+
+The simulator's random stream in `daemon/flush.rs` was restored earlier, and the test that once took 980 ms passes. Nothing was changed for that miss.
+On fresh seeds, `cordon-sim deadlines --first 5000 --seeds 24 --only "Stream(100), Lab(Censor)"` ordered one entry of 111 after **1,334 ms**, in seed 5002, and the rest within 741. Before these changes the worst of 109 took 716.
+That fits the known issue of traitors that win the lots to lead, whose worst is 1.3 s. We did not trace it, so we have not shown that ordering at once played no part.
