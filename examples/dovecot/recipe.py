@@ -58,6 +58,7 @@ default_internal_user = www-data
 default_internal_group = www-data
 default_vsz_limit = 0
 auth_failure_delay = 0
+mail_max_userip_connections = 0
 ssl_cert = <ROOT/{identity.FILE}
 ssl_key = <ROOT/{identity.FILE}
 mail_location = maildir:ROOT/mail/%u

@@ -76,6 +76,8 @@ We got two things wrong on the way.
 - **The client is not always the last thing read.** `smtpd` asks other programs between a command and its fault, and so was never ended. The rule now looks for the process's only client.
 - **Status 86 made it worse.** Postfix's master stops starting a service if a worker fails on its first job, for a minute by default. Even with 1 s, other clients lost 544 of 20,000 requests. A worker that accepts its own clients now ends with 0, and none was lost. One that was forked for a job keeps 86, since its parent could take 0 for success.
 
+Dovecot's attacks still run on when they share a write with another command, 595 of 800, and its log shows those sessions going on to their `LOGOUT`. We did not try the option there.
+
 Each attack now costs a new process. An ended `cleanup` probably leaves its unfinished file in the queue, as a crash would.
 
 A hook does not help here even where it fits, since a block is enlarged before the hook is asked to give up work that cannot be undone. Asking first would need a new contract, because today's hooks may clear up before they refuse.

@@ -1243,4 +1243,4 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | In `dedicated.c`, a worker with no option had only to get no signal. It must now lose its client too | Stricter. A tester read it |
 | The case of cc-510 is marked as fixed | It checks the same. A tester read it, and noted that the request still runs on |
-| `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog and OpenSSH's `MaxStartups` | The first clients had been refused by PostgreSQL's start-up. Exim lost 4 to 29 requests a case, probably to its backlog of 20. **Changed after it failed.** A second reader finds the verdict as strict, and the wait right. The two recipes are gentler, and no run without attacks is on record to show that the backlog was the cause |
+| `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog, OpenSSH's `MaxStartups` and Dovecot's connections for one user | The first clients had been refused by PostgreSQL's start-up, and Dovecot's log showed its own limit. Exim lost 4 to 29 requests a case, probably to its backlog of 20. **Changed after it failed.** A second reader finds the verdict as strict, and the wait right. The two recipes are gentler, and no run without attacks is on record to show that the backlog was the cause |
