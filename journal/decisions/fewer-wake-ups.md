@@ -49,6 +49,9 @@ Of the engine's samples during outbreaks, curve arithmetic had 32%, the kernel 1
 | Save no new signature on a host that has never had a server | A first server that starts after the agent has been killed would lack them all |
 | Save the table on the store's thread | One hung disk would then stop both |
 
+At 160,000 hosts, robbed machines had hundreds of threads waiting to make a folder, and hundreds of stores' threads runnable or waiting for the file system's journal.
+Each save called `mkdir` and `chmod` on its folder, whose parent a machine's hosts share, and now looks first. We have not measured that. The saves' syncs probably cause the waits for the journal, and they remain.
+
 ## A restart
 
 332 hosts with 10,000 signatures, started together on four cores, were all ready after 3.3 s and had used 36 ms each. The target is 2.5 s, and nothing was changed for it.

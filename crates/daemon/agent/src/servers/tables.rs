@@ -8,7 +8,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
@@ -326,7 +326,10 @@ fn overwrite(path: &Path, table: &Edition) -> io::Result<()> {
 
 pub(super) fn write(folder: &Path, service: &str, table: &Edition, sync: bool) -> io::Result<()> {
     // Whatever the umask, those who may use the socket must not be able to replace a table.
-    fs::create_dir_all(folder)?;
-    fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;
+    // Even a `mkdir` that fails locks the parent folder, which a machine's hosts may share.
+    if !fs::metadata(folder).is_ok_and(|it| it.is_dir() && it.mode() & 0o7777 == 0o755) {
+        fs::create_dir_all(folder)?;
+        fs::set_permissions(folder, fs::Permissions::from_mode(0o755))?;
+    }
     replace_file(&folder.join(service), &table.encode(), 0o644, sync)
 }
