@@ -1203,8 +1203,8 @@ A second reader read these diffs, and did not run them.
 |---|---|
 | A machine that the run leaves out is no longer a fault, so its hosts count as late. The run also leaves out the last tenth of the machines if they are slow | Stricter. The run still exits with 2 |
 | A scenario begins once its hosts have started their sandboxes, unless it has `cold_start`, as `many-builds` does | Gentler for an outbreak in a scenario's first seconds, by design: such a one timed the start and not the outbreak |
-| On more than eight machines, eight hosts are probed every 20 ms, and one on each other machine once it enforces. At the deadline 64 are, and at least one on each machine | Each machine had rounded its share up. The probes that are gone were sent before the host enforced, and the deadline's second host among 60 machines. One machine is unchanged. A second reader, of this entry only, finds it **narrower** on many machines |
-| The polls of a host that is catching up slow down, to 250 ms | Its time is still the one that it reports. Its guard is tested up to 250 ms later |
+| On more than eight machines, eight hosts are probed every 20 ms, and one on each other machine once it enforces. At the deadline 64 are, and at least one on each machine | Each machine had rounded its share up. The probes that are gone were sent before the host enforced, and the deadline's second host among 60 machines. One machine is unchanged. A second reader finds it **narrower** on many machines, with fewer probes and the same judgement of each |
+| The polls of a host that is catching up slow down, to 250 ms | Its time is still the one that it reports. Its guard is tested up to 250 ms later. Accepted by a second reader |
 | `result.json` describes the last fifty late hosts of an outbreak, and counts the rest by machine | The checks are the same |
 
 ## Faults in libraries become the default
@@ -1244,3 +1244,4 @@ A second reader read these diffs, and did not run them.
 | In `dedicated.c`, a worker with no option had only to get no signal. It must now lose its client too | Stricter. A tester read it |
 | The case of cc-510 is marked as fixed | It checks the same. A tester read it, and noted that the request still runs on |
 | `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog, OpenSSH's `MaxStartups` and Dovecot's connections for one user | The first clients had been refused by PostgreSQL's start-up, and Dovecot's log showed its own limit. Exim lost 4 to 29 requests a case, probably to its backlog of 20. **Changed after it failed.** A second reader finds the verdict as strict, and the wait right. The two recipes are gentler, and no run without attacks is on record to show that the backlog was the cause |
+| That wait then began with short time-outs, for BIND's zone | Only the wait changed. The trial's own requests keep their time-out, by a second reading |
