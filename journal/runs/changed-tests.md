@@ -1245,3 +1245,23 @@ A second reader read these diffs, and did not run them.
 | The case of cc-510 is marked as fixed | It checks the same. A tester read it, and noted that the request still runs on |
 | `examples/run contain` waits for one right reply before it attacks, and the recipes raise Exim's backlog, OpenSSH's `MaxStartups` and Dovecot's connections for one user | The first clients had been refused by PostgreSQL's start-up, and Dovecot's log showed its own limit. Exim lost 4 to 29 requests a case, probably to its backlog of 20. **Changed after it failed.** A second reader finds the verdict as strict, and the wait right. The two recipes are gentler, and no run without attacks is on record to show that the backlog was the cause |
 | That wait then began with short time-outs, for BIND's zone | Only the wait changed. The trial's own requests keep their time-out, by a second reading |
+
+## A second reading from 10f9e236 to 6f687905
+
+A second reader, a model that wrote none of these changes, read the diffs and ran nothing. No planted bug's patch changed, and all 64 still apply. It agrees with the verdicts from "Warm witnesses" on, and adds these.
+
+| Change | Verdict |
+|---|---|
+| `detectors_come_first...` in `budget.rs` gives its host 9 threads and a detector's rewinders, where it gave 9 | As strict. The budget grows by just what a detector now keeps, and the same four must run in the same order. It takes that figure from the code, so it would not notice a wrong one |
+| The test of rests in `warming.rs` expects longer ones, and none from 40 cores where it had 16. One in `programs.rs` gives its host `Need::Reserve` for `Need::Seat` | As strict. Each follows its rule, and the values are still exact |
+| `await_service` in `examples/containment.py` tries nine times, with time-outs from 50 ms to 12.8 s | **Changed after it failed.** The measured requests are judged as before, and a server that never serves still fails. It is **narrower** in that no attack is now a server's first request, on a detector or under siege, and that a wrong reply during the wait counts for nothing |
+| Dovecot's recipe lifts the limit on one user's connections | **Eased after it failed,** for a reason that Dovecot's own log gave: fifty clients share one account. The judge is unchanged. The trial would no longer notice stopped attacks whose sessions linger and use up that limit. As before, `contain` passes if it counts any attack at all, so Dovecot's five uncounted ones do not fail it |
+| The recipes of Exim, Postfix and PHP-FPM compile with `-fcordon-end-workers=now`, and OpenSSL's example has a hook | The judge is unchanged, but the subject is not. Their counts of attacks that ran on fell by an option or a patch, and say nothing of the defaults. The examples' page says so |
+| `the_options_for_dormant_speed_miss_no_bug...` is deleted | Nothing is lost. Both of its options are gone, and the same bugs are tested with the defaults |
+| 92284279 sends fewer probes | **Narrower** on several machines, and no limit or judgement changed. Beyond eight machines, most are not probed before their host says that it enforces |
+| `a_lone_signature_brings_most_hosts...` in `relaying.rs` | Stricter in its count than at 10f9e236. In between it wanted three messages, and 68849fd9 eased that to two phases of five, before 34e17d26 raised it to four. It is **narrower** in that it measures 3 s after the first outbreak, where it waited 35 s, so it no longer tries a tree that has long been idle |
+| The lab counts the hosts of a machine that it leaves out as late, and waits for sandboxes to warm before a scenario | The first is stricter. The second is **gentler:** only a scenario with `cold_start` still times an outbreak on cold hosts, so times from before and after it do not compare |
+| The case of verdict-532 is marked as fixed | The same check, which also passes if nothing is signed. That is how it was fixed, and K6 lists the cost |
+| The case of cc-510 is marked as fixed | The same check, of a server that forks. One that does not fork still answers that attack, and has no case of its own |
+| The case of verdict-530 | Stricter. Its old expectation is now a control |
+| `library_crashes.c` splits one statement over two lines, and `trials/suites/run` takes options | As strict |
