@@ -55,6 +55,14 @@ Both rules have tests in `leaking.rs`, which fail without them.
 The lab's outbreak of that bug alone, with 24 hosts, ten servers and seed 3, lost three servers before and none after the first version. With the last, the trial with `--seed 5527 --variants 7` passes.
 With the other agents paused, so that no second signature could come, 14 variants ended four fresh servers before and none after. Three of those had first used the name at an unsigned site. That use still goes ahead after its hold.
 
+**The narrowed rule missed Redis.** The next run at 40,000 hosts [lost 334 servers](../runs/real-path-with-ready-rewinders.md), to the eight variants whose name is over 44 bytes and is first used as the client is freed.
+`decrRefCount` ran on, but `sdsfree` was then refused the header byte of the freed text. Both end in a tail call to `zfree`, which is in another file, and since 428cc629 the pass puts a call of its own before such a jump.
+Two rules took that call for an effect of the program's: the narrowed one for releases, and the older one that lets a function read a header in order to free its block. The first version had hidden the second fault, since it skipped `decrRefCount`.
+The tests had every function in one file, and we had not repeated the lab's outbreak after narrowing the rule.
+
+Both rules now ask `preparesJump`, and neither is any looser about the program's own effects. Each has a case in `leaking.rs` that frees through `allocator.c`, and fails without the fix.
+That bug's outbreak alone, with 16 hosts and seed 3, lost eight of 13 servers before and none after. With 24 hosts, each of 19 servers outlived all 33 variants, though three more signatures arrived meanwhile. It has not been run again at full size.
+
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 
 | Before the fault | Now |

@@ -8,6 +8,8 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/IR/PatternMatch.h"
 
+#include "tail_calls.h"
+
 using namespace llvm;
 
 namespace cordon {
@@ -33,7 +35,7 @@ bool namesRelease(StringRef name) {
 
 // Whether the function's caller could tell that this has run.
 bool hasEffect(const Instruction &instruction) {
-    if (!instruction.mayHaveSideEffects() || instruction.hasMetadata(LLVMContext::MD_nosanitize)) return false;
+    if (!instruction.mayHaveSideEffects() || instruction.hasMetadata(LLVMContext::MD_nosanitize) || preparesJump(instruction)) return false;
     if (auto *store = dyn_cast<StoreInst>(&instruction)) return !isa<AllocaInst>(getUnderlyingObject(store->getPointerOperand()));
     return !isa<FenceInst>(instruction) && !isAssumeLikeIntrinsic(&instruction) && !calleeOf(instruction).starts_with("cordon_stack");
 }

@@ -7,6 +7,7 @@
 #include "llvm/IR/IntrinsicInst.h"
 
 #include "cordon_units.h"
+#include "tail_calls.h"
 
 using namespace llvm;
 
@@ -67,7 +68,7 @@ bool onlyFrees(const Instruction &read) {
     const Value *block = getUnderlyingObject(load->getPointerOperand());
     return all_of(instructions(read.getFunction()), [&](const Instruction &other) {
         auto *call = dyn_cast<CallBase>(&other);
-        return !other.mayHaveSideEffects() || (call && call->getCalledOperand()->getName() == "cordon_stack_needs_frame") ||
+        return !other.mayHaveSideEffects() || preparesJump(other) ||
                (call && call->arg_size() == 1 && call->getCalledOperand()->getName().ends_with("free") &&
                 getUnderlyingObject(call->getArgOperand(0)) == block);
     });

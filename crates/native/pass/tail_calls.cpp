@@ -17,6 +17,7 @@ namespace cordon {
 namespace {
 
 constexpr const char *JumpKind = "cordon.jump";
+constexpr const char *IsCompiled = "cordon_is_compiled", *NeedsFrame = "cordon_stack_needs_frame";
 constexpr unsigned IntegerRegisters = 6, FloatRegisters = 8, StackAlignment = 16;
 
 bool isInteger(const Type *type) { return type->isPointerTy() || (type->isIntegerTy() && type->getIntegerBitWidth() <= 64); }
@@ -91,7 +92,7 @@ Value *leavesCompiledCode(CallInst &call) {
     builder.SetInsertPoint(rarely(leavesModule, &call));
     BasicBlock *other = builder.GetInsertBlock();
     const Runtime runtime(*call.getModule());
-    Value *isUnchecked = builder.CreateNot(runtime.call(builder, "cordon_is_compiled", {call.getCalledOperand()}, builder.getInt1Ty()));
+    Value *isUnchecked = builder.CreateNot(runtime.call(builder, IsCompiled, {call.getCalledOperand()}, builder.getInt1Ty()));
     builder.SetInsertPoint(&call);
     PHINode *leaves = builder.CreatePHI(builder.getInt1Ty(), 2);
     leaves->addIncoming(builder.getFalse(), own);
@@ -112,7 +113,7 @@ Value *needsFrame(CallInst &call) {
     const Runtime runtime(*call.getModule());
     BasicBlock *own = call.getParent();
     builder.SetInsertPoint(rarely(undo::isWatched(builder, frame), &call));
-    Instruction *answer = runtime.callSparingly(builder, "cordon_stack_needs_frame", {frame}, builder.getInt1Ty());
+    Instruction *answer = runtime.callSparingly(builder, NeedsFrame, {frame}, builder.getInt1Ty());
     builder.SetInsertPoint(&call);
     PHINode *isNeeded = builder.CreatePHI(builder.getInt1Ty(), 2);
     isNeeded->addIncoming(builder.getFalse(), own);
@@ -159,6 +160,11 @@ void settleJumps(Module &module) {
 }
 
 bool isOptionalJump(const CallBase &call) { return call.hasMetadata(JumpKind); }
+
+bool preparesJump(const Instruction &instruction) {
+    auto *call = dyn_cast<CallBase>(&instruction);
+    return call && is_contained({IsCompiled, NeedsFrame}, call->getCalledOperand()->getName());
+}
 
 CallBase &callInsteadIf(Value *condition, CallBase &jump) {
     Instruction *end = SplitBlockAndInsertIfThen(condition, &jump, /*Unreachable=*/true);

@@ -13,6 +13,8 @@ void settleJumps(llvm::Module &module);
 
 // Whether the mark is the pass's own.
 bool isOptionalJump(const llvm::CallBase &call);
+// Whether this is a call that `markJumps` has put before a jump. It only asks the runtime, and is no effect of the program's.
+bool preparesJump(const llvm::Instruction &instruction);
 // Makes an ordinary call and a return take the jump's place if `condition` holds, and returns that call.
 llvm::CallBase &callInsteadIf(llvm::Value *condition, llvm::CallBase &jump);
 

@@ -8,7 +8,7 @@ use cordon_compiler::Language;
 use crate::rig::{How, Server, build};
 
 static NOTES: LazyLock<PathBuf> =
-    LazyLock::new(|| build("notes", Language::C, &["notes.c", "-O2"]));
+    LazyLock::new(|| build("notes", Language::C, &["notes.c", "allocator.c", "-O2"]));
 static JOBS: LazyLock<PathBuf> = LazyLock::new(|| build("jobs", Language::C, &["jobs.c", "-O2"]));
 const ENDED: (String, How) = (String::new(), How::WorkerEnded);
 
@@ -68,7 +68,7 @@ fn a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone() {
 
 #[test]
 fn a_second_release_is_skipped_even_if_the_blocks_bytes_are_gone() {
-    for way in ["r0", "r1", "r2"] {
+    for way in ["r0", "r1", "r2", "r8"] {
         let mut server = Server::start(&NOTES, &[]);
         assert_eq!(server.attack(way), ("1\n".into(), How::RanOn), "{way}");
         server.connect().ask("name the fault");
@@ -79,6 +79,11 @@ fn a_second_release_is_skipped_even_if_the_blocks_bytes_are_gone() {
 #[test]
 fn a_second_release_runs_if_the_block_still_has_its_bytes() {
     assert_eq!(Server::start(&NOTES, &[]).attack("r2 soon"), ("2\n".into(), How::RanOn));
+}
+
+#[test]
+fn a_freed_header_may_be_read_to_free_its_block_through_another_files_function() {
+    assert_eq!(Server::start(&NOTES, &[]).attack("discard twice"), ("ok\n".into(), How::RanOn));
 }
 
 #[test]

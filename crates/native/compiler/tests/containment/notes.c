@@ -85,6 +85,13 @@ __attribute__((noinline)) void destroy_account(struct account *held, long *resul
     free(held);
 }
 
+void own_free(void *block);
+
+__attribute__((noinline)) void drop_elsewhere(struct account *held, long *result) {
+    if (--held->references) return;
+    note_free(held->note), own_free(held);
+}
+
 /* These free their argument too, but their callers rely on more than that. */
 __attribute__((noinline)) void run_job(struct account *held, long *result) {
     if (held->pin) held->greet(held->name);
@@ -110,7 +117,8 @@ __attribute__((noinline)) static struct account *new_account(void) { return acco
 
 /* Unless the request says "soon", the block has left every quarantine by its second release. The reply says how many took effect. */
 __attribute__((noinline)) static int release_twice(const char *way, char *reply) {
-    void (*const ways[])(struct account *, long *) = {drop, let_go, destroy_account, run_job, freeze, release_into, destroy_in_turn, destroy_locked};
+    void (*const ways[])(struct account *, long *) = {drop,         let_go,          destroy_account, run_job,       freeze,
+                                                        release_into, destroy_in_turn, destroy_locked,  drop_elsewhere};
     static struct account *others[70000];
     struct account *volatile held = new_account();
     size_t count = 0;
@@ -146,6 +154,17 @@ __attribute__((noinline)) static int free_twice(char *reply) {
     cordon_arm(NULL, 0, true);
     save();
     free(block);
+    return sprintf(reply, "ok\n");
+}
+
+/* The byte before a text says how long its header is. */
+__attribute__((noinline)) void discard(char *text) { own_free(text - text[-1]); }
+
+__attribute__((noinline)) static int discard_twice(char *reply) {
+    char *volatile text = (char *)memset(malloc(50), 3, 50) + 3;
+    discard(text);
+    save();
+    discard(text);
     return sprintf(reply, "ok\n");
 }
 
@@ -185,6 +204,7 @@ static size_t answer(const char *request, char *reply) {
     if (*request == 'o') cordon_arm(&(struct cordon_fault){.kind = CORDON_FREED, .site = rig_first_fault.site}, 1, false);
     if (*request == 'r') return (size_t)release_twice(request + 1, reply);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
+    if (*request == 'd') return (size_t)discard_twice(reply);
     if (*request == 'e') return (size_t)empty_twice(reply);
     if (*request == 'f') return (size_t)free_twice(reply);
     close_account();
