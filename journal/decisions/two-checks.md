@@ -35,6 +35,7 @@ The branch keeps the certificate, and sends it only if a pulse names it. By itse
 
 **The block begins at once,** if the member knows of no other bug. It used to wait 200 ms, so that the certificate had the fleet's cores to itself, and leaves now get neither until the next pulse. A beat must then fall within one trip to name the certificate.
 Among 25,000 real hosts 340 ms apart, the first log had taken 0.8 to 1.3 s.
+It still waits while a join does. At first it did not, and the audit found a signature ordered 68 ms ahead of a join that had come half a second earlier, each in its own block.
 
 **A parent's blocks wait until the socket is read.** Each used to be checked as it was read, and to force the check of whichever certificate was waiting. A leaf that is three blocks behind now checks 21 seals for them, where it checked 63.
 

@@ -337,8 +337,11 @@ impl Pool {
         self.due(cx).any(|entry| self.checked[entry].since.next() < cx.chain.height())
     }
 
+    /// Does nothing while a join waits, which would be overtaken and then need a block of its own.
     pub fn end_signatures_wait(&mut self, cx: Context) {
-        self.signatures_due = self.signatures_due.min(Some(cx.now));
+        if self.others().next().is_none() {
+            self.signatures_due = self.signatures_due.min(Some(cx.now));
+        }
     }
 
     /// Until when round 0 should wait, if it should. It waits only while the pool does not fill a block

@@ -223,3 +223,42 @@ fn a_silent_committee_costs_a_host_few_messages_and_no_more_if_it_waits_for_a_co
     let [quick, slow] = [false, true].map(messages_with_no_pulse);
     assert!(slow <= quick && quick <= 60, "{quick}, {slow}");
 }
+
+/// A join waits 600 ms, so this one falls due within the 200 ms that a signature waits for company.
+#[test]
+fn a_lone_signature_shares_its_block_with_a_join_that_is_nearly_due() {
+    let chain = genesis(120, HOUR);
+    let mut world = World::start(&chain, |_| true);
+    let submit = |world: &mut World, entry: Entry| {
+        for member in chain.committee().hosts() {
+            world.send_as_operator(member, cordon_host::Message::Submit(entry.clone()));
+        }
+    };
+    let [token, newcomer] = ["token", "newcomer"].map(|label| key(label, HostId(0), 0));
+    let (datacenter, expires) = ("dc0".into(), Time::MAX);
+    let terms = Token { key: token.public(), datacenter, uses: 1, expires, eligible: true };
+    let mut signed = chain.draft(Command::Token(terms));
+    signed.approve(chain.fleet().id(), 0, &key("", HostId(0), 0), Time::MAX);
+    submit(&mut world, Entry::Command(Box::new(signed)));
+    world.run(ms(3000));
+
+    let applicant = Applicant {
+        token: token.public(),
+        host: None,
+        name: "new".into(),
+        identity: newcomer.public(),
+        link: [0; 32],
+        first_term: newcomer.public(),
+        address: ([127, 0, 0, 2], 2).into(),
+        seen: LogIndex(0),
+        supersedes: None,
+    };
+    let join = Join::new(applicant, chain.fleet().id(), &token, &newcomer);
+    submit(&mut world, Entry::Join(Box::new(join)));
+    world.run(ms(400));
+    world.outbreak(&input(1, 1, 100));
+    world.run(ms(3000));
+    let log = world.hosts[&HostId(0)].chain();
+    assert_eq!(log.fleet().hosts().count(), 121);
+    assert_eq!((log.ordered_in(signature(1)), log.height()), (Some(Height(2)), Height(2)));
+}

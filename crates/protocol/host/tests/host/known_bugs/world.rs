@@ -300,7 +300,9 @@ impl World {
         {
             self.pulls_from_members += usize::from(is_member(to) && !is_member(from));
         }
-        let [here, there] = [from, to].map(|it| self.genesis.fleet().datacenter_of(it).unwrap());
+        let joined = |it| self.hosts[&from].chain().fleet().datacenter_of(it);
+        let site = |it| self.genesis.fleet().datacenter_of(it).or_else(|| joined(it)).unwrap();
+        let [here, there] = [from, to].map(site);
         let way = Time::from_micros(250) + ms(40) * u32::from(here.abs_diff(there)) / 11;
         if let Message::Module { bytes, .. } = &message {
             *self.module_bytes.entry(from).or_default() += bytes.len();
