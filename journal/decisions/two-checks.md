@@ -28,6 +28,18 @@ A lone signature starts no new hash chains, before or now. The block and any cer
 
 **The last host was later.** The likely reason is that 31 members share those four cores, and now order the block while the voucher spreads. That would be about 10 ms on 32 cores, and nothing where members have machines of their own. We did not measure either.
 
+Among 2,000 hosts on 32 idle cores it is no later. 10f9e236 and 6f687905 ran there three times in turn, so this is the gain of all that day's changes together.
+
+| The median host | Before | After |
+|---|---|---|
+| A signature: processor time, ms | 2.63, 2.65, 2.53 | 1.62, 1.76, 1.74 |
+| ... wake-ups | 6.0, 6.0, 5.9 | 2.1, 2.1, 2.0 |
+| ... datagrams | 5.1 | 4.1, 4.4, 4.2 |
+| An idle second, ms | 0.31, 0.34, 0.33 | 0.32 |
+| The first host, ms | 64, 62, 62 | 61, 59, 60 |
+| The last host | 145, 151, 148 | 145, 149, 144 |
+| ... in the worst of eight outbreaks | 180, 207, 165 | 159, 158, 155 |
+
 ## Each change
 
 **A beat names no certificate that the member's log has overtaken.** A leaf needed the certificate only for its number, which the next pulse showed. Once the block has every signature of the certificate, its height says as much.
