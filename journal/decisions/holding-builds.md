@@ -165,3 +165,18 @@ So the draft would share nothing there. With every piece shared, three builds of
 ## A saved table that passed for complete
 
 A host that had lost its disk could save the tolerated faults of only the first build while it caught up. If it then lacked the next build's head, it kept that list and dropped the mark `provisional`. The test of an upgrade under attack failed in 4 of 12 runs for that. The file now keeps its mark until the head comes, and 24 runs passed. A server that follows only that file cannot lift a signature meanwhile.
+
+## On 32 idle cores
+
+`many_builds.py WORK --other 1,300,64` ran once with a release build of 79901fd5's code. Most of its 600 builds are scaled down, to 1,830 MB in all.
+
+| | Measured | Target |
+|---|---|---|
+| A new host's five servers are armed, s | 0.18 to 0.38 | 2 |
+| That host's memory and disk, MB | 466 and 1,995 | 500 and 2,000 |
+| A restarted member is ready, s | 2.1 to 2.3 | 3 |
+| Neighbours' share of the cores, before and during a restart | 95 to 99% | 90% |
+| One outbreak, s | 0.19 to 0.61 | 1 |
+| Twenty at once, from four hosts and from one, s | 1.9 and **3.0** | 2 |
+
+The twenty took 34 s of the cores either way. The script gave a member's memory as -1 MB, so that figure is missing, and we have not found why.
