@@ -1,20 +1,20 @@
-"""Writes the results of a run, and the open bugs, into the tables of docs/promises.md. It changes no promise."""
+"""Writes the results of a check, and the open bugs, into the tables of promises. It changes no promise."""
 
 import json
 import re
 import subprocess
 from collections import Counter
-from functools import partial, reduce
+from pathlib import Path
 
 from plan import SERVICES
 
 from promises import bugs
 
-PAGE = SERVICES.parent / "docs/promises.md"
-SUMMARY = re.compile(r"^Of the \d+ rows, .*", re.MULTILINE)
-SEEN_BROKEN, OPEN_BUG = "**Seen to break**", "**Broken by an open bug**"
-# The first words of a row's latest check, for each result.
-WORDS = {"BROKEN": "Breached at {}", "doubtful": "Late at {}", "held": "Held at {}"}
+PAGES = SERVICES.parent / "docs/promises.md", SERVICES.parent / "testing/audit/rows.md"
+ROW = re.compile(r"^\| ([BDS]\d+) \| (.*) \| (.*) \| .* \|$", re.MULTILINE)
+SUMMARY, CHECKED_AT = re.compile(r"^Of the \d+ rows, .*", re.MULTILINE), re.compile(r"The check ran at [0-9a-f, ]+\.")
+# What a row's check says for each result, from the worst to the best.
+WORDS = {"BROKEN": "Breached", "doubtful": "Late", "held": "Held"}
 # The rows that promise more than any part checks.
 PARTLY_CHECKED = "S6 D12 D13 D19 D38 D51 D54 D56 D60 D62 D64 D66 D80 D81 D82 D83".split()
 
@@ -24,52 +24,46 @@ def commit():
     return subprocess.run(line, cwd=SERVICES.parent, capture_output=True, text=True).stdout.strip() or "an unknown commit"
 
 
-def latest_check(result, at):
-    word, _, parts = result.partition(" in ")
-    names = ", ".join(f"`{part.split()[0]}`" for part in parts.split(", ") if part)
-    return WORDS[word].format(at) + (f", in {names}" if word != "held" else "")
+def promised() -> list[str]:
+    return [row[1] for page in PAGES for row in ROW.finditer(page.read_text())]
 
 
-def renewed(row, before, run):
-    """A run of some of the parts cannot clear a breach that another part saw."""
-    result, not_repeated = run["rows"][row], set(re.findall("`(.*?)`", before)) - set(run["parts"])
-    if result == "not checked" or not_repeated and not result.startswith("BROKEN"):
-        return before
-    check = latest_check(result, run["commit"])
-    return check.replace("Held", "Partly checked") if row in PARTLY_CHECKED else check
+def worst(row: str, results: list[str]) -> str:
+    """A run that held clears no breach that another saw."""
+    word = next((WORDS[word] for word in WORDS if any(it.startswith(word) for it in results)), "Not checked")
+    return "Partly checked" if word == "Held" and row in PARTLY_CHECKED else word
 
 
-def status(check, open_bugs):
-    if check.startswith("Breached"):
-        return SEEN_BROKEN
-    if open_bugs:
-        return OPEN_BUG
-    return "Holds" if check.startswith("Held") else "Unknown"
-
-
-def write(folders):
-    """A row that these runs did not check keeps its last result. With no runs, only the open bugs are renewed."""
+def write(folders: list[Path]) -> bool:
+    """The runs replace all earlier results. With no runs, only the open bugs are renewed."""
     runs = [json.loads((folder / "rows.json").read_text()) for folder in folders]
-    files, lines, seen = bugs.still_open(), PAGE.read_text().split("\n"), {}
-    for n, line in enumerate(lines):
-        if re.match(r"\| [BDS]\d+ \|", line):
-            row, promise, before, _ = line[2:-2].split(" | ")
-            named = [bug for bug, rows in bugs.ROWS_OF.items() if bug in files and row in rows.split()]
-            check = reduce(partial(renewed, row), runs, before)
-            lines[n] = "| " + " | ".join([row, promise, check, ", ".join(named) or "-"]) + " |"
-            seen[row] = check, named
-    PAGE.write_text(SUMMARY.sub(summary(seen), "\n".join(lines)))
-    print(f"{PAGE}: {summary(seen)}")
+    files, seen = bugs.still_open(), {}
+
+    def renewed(match: re.Match[str]) -> str:
+        row, promise, check = match.groups()
+        named = [bug for bug, rows in bugs.ROWS_OF.items() if bug in files and row in rows.split()]
+        seen[row] = worst(row, [run["rows"][row] for run in runs]) if runs else check, named
+        return f"| {row} | {promise} | {seen[row][0]} | {', '.join(named) or '-'} |"
+
+    for page in PAGES:
+        page.write_text(ROW.sub(renewed, page.read_text()))
+    text, commits = PAGES[0].read_text(), ", ".join(sorted({run["commit"] for run in runs}))
+    words = summary(seen, f"The check ran at {commits}." if runs else "".join(CHECKED_AT.findall(text)))
+    PAGES[0].write_text(SUMMARY.sub(words, text))
+    print(f"{PAGES[0]}: {words}")
     if unplaced := sorted(files.keys() - bugs.ROWS_OF.keys()):
         print(f"These open bugs have no rows: {', '.join(unplaced)}. Add them to promises/bugs.py, and run `page`.")
     return not unplaced
 
 
-def summary(seen):
+def status(check: str, open_bugs: list[str]) -> str:
+    return "broken" if check == "Breached" or open_bugs else "holds" if check == "Held" else "unknown"
+
+
+def summary(seen: dict[str, tuple[str, list[str]]], checked_at: str) -> str:
     count = Counter(status(*each) for each in seen.values())
-    breached = [row for row, (check, _) in seen.items() if check.startswith("Breached")]
+    breached = [row for row, (check, _) in seen.items() if check == "Breached"]
     unexplained = [row for row in breached if not seen[row][1]]
-    words = f"Of the {len(seen)} rows, {count['Holds']} hold, {count['Unknown']} are unknown, and **{len(breached) + count[OPEN_BUG]} are broken**."
-    words += " An open bug breaks a row in a case that this page's check may not try."
-    words += f" The check itself broke {', '.join(breached)}." * bool(breached)
+    words = f"Of the {len(seen)} rows, {count['holds']} hold, {count['unknown']} are unknown, and **{count['broken']} are broken**. "
+    words += checked_at + f" It breached {', '.join(breached)}." * bool(breached)
     return words + f" No open bug is known to explain the breach of {', '.join(unexplained)}." * bool(unexplained)

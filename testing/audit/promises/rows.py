@@ -1,13 +1,12 @@
 """The result for each row of docs/promises.md, from the verdicts of all the parts of a run."""
 
 import json
-import re
 from collections import defaultdict
 
 import verdict
-from plan import SERVICES
 
 from promises.judge import DOUBTFUL
+from promises.page import promised
 
 # The parts in this package name their checks after rows. These are the rows that the audit's other checks bear on.
 ROWS_OF = {
@@ -70,10 +69,6 @@ ROWS_OF = {
 }
 
 
-def promised():
-    return re.findall(r"^\| ([BDS]\d+) \|", (SERVICES.parent / "docs/promises.md").read_text(), re.MULTILINE)
-
-
 def table(folders, commit):
     """Prints a line for each row, and returns whether every part finished and no row was broken or doubtful."""
     rows, found, other = list(dict.fromkeys(promised())), defaultdict(dict), []
@@ -91,8 +86,7 @@ def table(folders, commit):
         for part, words in [*found[row].items(), *found[row + DOUBTFUL].items()]:
             print(*(f"\n{row}, in {part}: {breach[:600]}" for breach in words[:2]), sep="", end="")
     print("\n", *other, "", *(f"{row:4} {words}" for row, words in results.items()), sep="\n")
-    finished = [folder.name for folder in folders if (folder / "verdict.json").exists()]
-    run = {"commit": commit, "parts": finished, "rows": results}
+    run = {"commit": commit, "rows": results}
     (folders[0].parent / "rows.json").write_text(json.dumps(run, indent=1))
     counts = {
         word: sum(words.startswith(word) for words in results.values())
