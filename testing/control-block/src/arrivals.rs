@@ -4,15 +4,12 @@
 //! in its own row. The table is a memory-mapped file, so it outlasts the host's process and the lab
 //! can read it without calling the host.
 
-use std::fs::OpenOptions;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use memmap2::MmapRaw;
-
-use crate::words;
+use crate::mapping::Mapping;
 
 /// The first time that a host enforced a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,13 +41,14 @@ const ARRIVAL_WORDS: usize = 4;
 const UNKNOWN: u64 = u64::MAX;
 
 /// One process's mapping of the table.
-pub struct Arrivals(MmapRaw);
+pub struct Arrivals(Mapping);
 
 impl Arrivals {
     /// The table's name inside the lab's folder.
     pub const FILE: &str = "arrivals";
 
-    /// Each of `signatures` is the name of a service and the bytes of a bug's id.
+    /// Each of `signatures` is the name of a service and the bytes of a bug's id. If there are any, hosts can
+    /// open the table only for as long as the result is held.
     pub fn create<'a>(
         dir: &Path,
         hosts: Range<u32>,
@@ -58,21 +56,17 @@ impl Arrivals {
     ) -> io::Result<Self> {
         let mut keys: Vec<_> = signatures.map(|(service, bug)| key(service, &bug)).collect();
         keys.sort_unstable();
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(true);
-        let file = options.open(dir.join(Self::FILE))?;
-        file.set_len(8 * (HEADER_WORDS + keys.len() * (1 + hosts.len() * ARRIVAL_WORDS)) as u64)?;
-        let map = MmapRaw::map_raw(&file)?;
+        let bytes = 8 * (HEADER_WORDS + keys.len() * (1 + hosts.len() * ARRIVAL_WORDS));
+        let map = Mapping::create(&dir.join(Self::FILE), bytes, keys.is_empty())?;
         let header = [hosts.start.into(), keys.len() as u64];
-        for (word, value) in words(&map).iter().zip(header.into_iter().chain(keys)) {
+        for (word, value) in map.words().iter().zip(header.into_iter().chain(keys)) {
             word.store(value, SeqCst);
         }
         Ok(Self(map))
     }
 
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let file = OpenOptions::new().read(true).write(true).open(dir.join(Self::FILE))?;
-        Ok(Self(MmapRaw::map_raw(&file)?))
+        Mapping::open(&dir.join(Self::FILE)).map(Self)
     }
 
     /// The signature's column in the table, if the lab wants to know about it.
@@ -101,12 +95,12 @@ impl Arrivals {
     }
 
     fn keys(&self) -> Option<&[AtomicU64]> {
-        let (header, rest) = words(&self.0).split_at_checked(HEADER_WORDS)?;
+        let (header, rest) = self.0.words().split_at_checked(HEADER_WORDS)?;
         rest.get(..header[SIGNATURES].load(SeqCst) as usize)
     }
 
     fn cell(&self, host: u32, column: usize) -> Option<&[AtomicU64; ARRIVAL_WORDS]> {
-        let (words, columns) = (words(&self.0), self.keys()?.len());
+        let (words, columns) = (self.0.words(), self.keys()?.len());
         let row = u64::from(host).checked_sub(words[FIRST_HOST].load(SeqCst))? as usize;
         words[HEADER_WORDS + columns..].as_chunks().0.get(row * columns + column)
     }

@@ -9,19 +9,19 @@
 
 mod arrivals;
 mod cell;
+mod mapping;
 mod role;
 pub mod wan;
 
-use std::fs::OpenOptions;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use memmap2::MmapRaw;
 use serde::{Deserialize, Serialize};
 
 pub use arrivals::{Arrival, Arrivals, Packet};
+use mapping::Mapping;
 pub use role::{BadRelay, Junk, JunkKind, Role, TraitorKind};
 
 /// The facts about a fleet that never change during a run.
@@ -105,7 +105,7 @@ pub const CUTS_MAX: u32 = u64::BITS;
 
 /// One process's mapping of the control block.
 pub struct ControlBlock {
-    map: MmapRaw,
+    map: Mapping,
     fleet: Fleet,
 }
 
@@ -113,29 +113,26 @@ impl ControlBlock {
     /// The control block's name inside the lab's folder.
     pub const FILE: &str = "control-block";
 
+    /// Unless the fleet is left running, hosts can open the result only for as long as it is held.
     pub fn create(dir: &Path, fleet: Fleet) -> io::Result<Self> {
-        let file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create_new(true)
-            .open(dir.join(Self::FILE))?;
-        file.set_len(Self::length(fleet.hosts) as u64)?;
-        let control_block = Self { map: MmapRaw::map_raw(&file)?, fleet };
+        let (path, outlasts_lab) = (dir.join(Self::FILE), fleet.lab_pid.is_none());
+        let map = Mapping::create(&path, Self::length(fleet.hosts), outlasts_lab)?;
+        let control_block = Self { map, fleet };
         cell::write(&control_block.words()[FLEET..][..FLEET_WORDS], &fleet);
         control_block.words()[0].store(MAGIC, SeqCst);
         Ok(control_block)
     }
 
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let file = OpenOptions::new().read(true).write(true).open(dir.join(Self::FILE))?;
-        let mut control_block = Self { map: MmapRaw::map_raw(&file)?, fleet: Fleet::default() };
+        let map = Mapping::open(&dir.join(Self::FILE))?;
+        let mut control_block = Self { map, fleet: Fleet::default() };
         if control_block.words().len() >= HEADER_WORDS
             && control_block.words()[0].load(SeqCst) == MAGIC
         {
             control_block.fleet = cell::read(&control_block.words()[FLEET..][..FLEET_WORDS]);
         }
         if control_block.fleet.hosts == 0
-            || control_block.map.len() != Self::length(control_block.fleet.hosts)
+            || control_block.map.bytes() != Self::length(control_block.fleet.hosts)
         {
             return Err(io::Error::other(
                 "not a control block of this version: start the lab again",
@@ -260,15 +257,8 @@ impl ControlBlock {
     }
 
     fn words(&self) -> &[AtomicU64] {
-        words(&self.map)
+        self.map.words()
     }
-}
-
-#[allow(unsafe_code)]
-fn words(map: &MmapRaw) -> &[AtomicU64] {
-    // SAFETY: the mapping is page-aligned and outlives the slice; any bytes are valid atomics;
-    // every process touches the file only through these, and none truncates it while it is mapped.
-    unsafe { std::slice::from_raw_parts(map.as_ptr().cast(), map.len() / 8) }
 }
 
 #[cfg(test)]

@@ -202,7 +202,6 @@ pub fn control_block(
     layout: &Layout,
     lab_pid: Option<u32>,
 ) -> Result<ControlBlock> {
-    let _ = fs::remove_file(layout.dir.join(ControlBlock::FILE));
     Ok(ControlBlock::create(&layout.dir, constants(scenario, lab_pid))?)
 }
 
