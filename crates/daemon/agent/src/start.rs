@@ -40,7 +40,7 @@ use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
 use crate::locks::lock_mutex;
 use crate::monitoring::event_log::{self, EventLog};
-use crate::monitoring::log_writer::LogWriter;
+use crate::monitoring::log_writer::{LogWriter, without_waiting};
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
 use crate::monitoring::systemd::{self, Watchdog};
@@ -74,9 +74,11 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         lock_mutex(&agent.sandboxes).is_unsupported = true;
     }
     let mut watchdog = systemd::announce_start(agent.workers.clone());
-    let outcome = engine.run(|_| {
-        watchdog.iter_mut().for_each(Watchdog::on_turn);
-        false
+    let outcome = without_waiting(|| {
+        engine.run(|_| {
+            watchdog.iter_mut().for_each(Watchdog::on_turn);
+            false
+        })
     });
     // Every file is looked at again, since one may have been deleted.
     agent.servers.review();

@@ -2,13 +2,18 @@
 //!
 //! The engine logs while it holds the protocol's lock, so a full pipe must not stop it. A line that
 //! cannot be written at once waits in a bounded queue, for a thread that exists only meanwhile.
+//!
+//! A file always seems writable, and yet a write to it can wait for the disk. So the threads that
+//! [must not wait](without_waiting) leave all their lines to that thread, if the log is a file.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, fstat};
 
 use crate::limits::LOG_BACKLOG_BYTES_MAX;
 use crate::locks::lock_mutex;
@@ -16,12 +21,25 @@ use crate::locks::lock_mutex;
 /// A pipe or a socket that is writable takes this many bytes without blocking.
 const PIPE_BUF: usize = 4096;
 
+thread_local!(static MAY_WAIT_FOR_DISK: Cell<bool> = const { Cell::new(true) });
+
+/// Runs `work`, none of whose log lines will wait for a disk.
+pub(crate) fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
+    let before = MAY_WAIT_FOR_DISK.replace(false);
+    let outcome = work();
+    MAY_WAIT_FOR_DISK.set(before);
+    outcome
+}
+
 /// Each call of `write` must be one whole line.
 pub(crate) struct LogWriter<W>(Arc<Shared<W>>);
 
 struct Shared<W> {
     output: W,
+    is_file: bool,
     backlog: Mutex<Backlog>,
+    /// Held by the thread that writes the backlog, so that lines keep their order.
+    draining: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -38,9 +56,11 @@ impl<W> Clone for LogWriter<W> {
     }
 }
 
-impl<W> LogWriter<W> {
+impl<W: AsFd> LogWriter<W> {
     pub fn new(output: W) -> Self {
-        Self(Arc::new(Shared { output, backlog: Mutex::default() }))
+        let is_file = fstat(&output).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+        let (backlog, draining) = Default::default();
+        Self(Arc::new(Shared { output, is_file, backlog, draining }))
     }
 }
 
@@ -61,6 +81,7 @@ impl<W: AsFd> Shared<W> {
 
     /// Writes the backlog, and then a line that says how many were dropped.
     fn drain(&self) {
+        let _alone = lock_mutex(&self.draining);
         loop {
             let mut backlog = lock_mutex(&self.backlog);
             let line = match backlog.lines.pop_front() {
@@ -86,7 +107,8 @@ impl<W: AsFd> Shared<W> {
 impl<W: AsFd + Send + Sync + 'static> Write for LogWriter<W> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut backlog = lock_mutex(&self.0.backlog);
-        if !backlog.is_draining && line.len() <= PIPE_BUF && self.0.is_writable() {
+        let may_be_taken = !self.0.is_file && !backlog.is_draining && line.len() <= PIPE_BUF;
+        if may_be_taken && self.0.is_writable() {
             self.0.write(line);
             return Ok(line.len());
         }
@@ -96,7 +118,10 @@ impl<W: AsFd + Send + Sync + 'static> Write for LogWriter<W> {
             backlog.bytes += line.len();
             backlog.lines.push_back(line.to_vec());
         }
-        if !backlog.is_draining {
+        if self.0.is_file && MAY_WAIT_FOR_DISK.get() {
+            drop(backlog);
+            self.0.drain();
+        } else if !backlog.is_draining {
             let (shared, thread) = (self.0.clone(), std::thread::Builder::new().name("log".into()));
             backlog.is_draining = thread.spawn(move || shared.drain()).is_ok();
         }
@@ -113,6 +138,20 @@ mod tests {
     use std::io::{BufRead, BufReader};
 
     use super::*;
+
+    #[test]
+    fn a_thread_that_must_not_wait_leaves_a_file_to_another_and_lines_keep_their_order() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let written = || std::fs::read_to_string(file.path()).unwrap();
+        let mut writer = LogWriter::new(file.reopen().unwrap());
+        let shared = writer.0.clone();
+        let stuck_write = lock_mutex(&shared.draining);
+        without_waiting(|| writer.write_all(b"not ready\n")).unwrap();
+        assert_eq!(written(), "");
+        drop(stuck_write);
+        writer.write_all(b"stopped\n").unwrap();
+        assert_eq!(written(), "not ready\nstopped\n");
+    }
 
     #[test]
     fn lines_that_nobody_reads_hold_nobody_up_and_are_written_or_counted() {
