@@ -883,6 +883,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-530 | [A library's signed bug could still kill another service](../decisions/shared-libraries.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
 | verdict-531, verdict-532 | [Evidence holds a value behind a long tag, or one whose stand-in is slow](secret-that-counts-as-needed.md) |
+| verdict-540 | [Evidence holds a token whose stand-in turns the server to a helper](token-that-spares-a-dial.md) |
+| verdict-541 | [Evidence holds a spare field of an attack that needs thousands of bytes](field-among-thousands.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |

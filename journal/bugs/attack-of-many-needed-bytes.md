@@ -49,4 +49,4 @@ In one run each, Redis took up to 844 ms, gearmand 391, memcached 226, `nginx-tl
 
 **Tests.** `a_second_search_does_not_repeat_the_trials_of_the_first` and `a_trial_is_repeated_if_a_fault_that_has_since_been_lifted_ended_it` in `cordon-replay`. `deadlines/attack_of_many_needed_bytes.py` in `testing/known-bugs/cases` is an expected failure.
 
-**Since 0.4.0.** [Rounds](../decisions/search-in-rounds.md) have replaced playing ahead, [trials are cheaper](../decisions/rewinding.md), and [a long request has a bound](../decisions/bound-on-trials.md). The case still fails: its 600 words cost 10 ms of work each, and all are now tried.
+**Since 0.4.0.** [Rounds](../decisions/search-in-rounds.md) have replaced playing ahead, [trials are cheaper](../decisions/rewinding.md), and [a long request takes a trial for every four bytes](../decisions/bound-on-trials.md). The case still fails: its 600 words cost 10 ms of work each, and all are now tried.

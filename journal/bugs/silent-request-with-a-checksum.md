@@ -10,6 +10,21 @@ Ids: verdict-530. Partly fixed.
 
 **Fix.** Where a stretch of bytes has had to stay, the search sends all that comes before each offset twice. If the fault still comes, a request ends there, and the pieces between such offsets are dropped as fragments are. That finds a request between two needed ones too. It costs a trial for each offset, up to 1,024.
 
-**What is left.** No end is found behind a needed request that the server refuses a second time, or beyond those offsets. Only the trial that drops exactly such a request differs from one on an attack with no other request in it, and n bytes have n²/2 ranges. To report nothing when in doubt would leave every attack behind a checksum unsigned.
+**Second fix.** Repeating finds no end behind a needed request that the server refuses a second time, or beyond those offsets. So the search now first drops ranges.
 
-**Test.** `testing/known-bugs/cases/recordings/silent_request_with_a_checksum.py`.
+| The stretch | What is tried |
+|---|---|
+| Has up to 4,096 ranges around it, which is about 60 bytes | Every one |
+| Is longer, and the fault comes with the read in two pieces | One byte is spoilt, and the read is cut shorter and shorter. The server replies or hangs up only once it has that request's last byte, which gives the end. Each start near the stretch is then tried |
+| Is longer, and the fault needs the read whole | Nothing is reported |
+
+Our first version took the earliest range that could go. That ran from the greeting's kind to the next request's, and so made the secret the greeting's body. The latest now goes first.
+
+**Cost.** A needed binary value of eight bytes costs about 400 trials. A server that cannot take a request in two reads gets no signature for a long attack behind a checksum.
+
+**What is left.** Both of these need a request that repeating does not find.
+
+- A long stretch, if the server checks no request before it has the last. That looks the same as one request with a checksum, and to report nothing would leave all of those unsigned.
+- A request with no six bytes in a row but words that the build has. Without that exception, a query's keywords would cost thousands of trials.
+
+**Test.** `testing/known-bugs/cases/recordings/silent_request_with_a_checksum.py`, and three in the replay crate's `searching.rs`. What is left has an expected failure there.

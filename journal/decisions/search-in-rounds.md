@@ -1,6 +1,6 @@
 # The minimiser searches in parallel rounds, and ends by trying all that stayed
 
-Each round tries many groups of parts at once, and splits those that the fault needs. The last step tries every part that stayed against the evidence as it leaves. No limit on counts or time lets a part leave untried, except [inside one request that is shown to be the attack](bound-on-trials.md).
+Each round tries many groups of parts at once, and splits those that the fault needs. The last step tries every part that stayed against the evidence as it leaves. No limit on counts or time lets a part leave untried, except [up to three bytes in a row of a long request](bound-on-trials.md).
 
 ## The problem
 

@@ -1265,3 +1265,11 @@ A second reader, a model that wrote none of these changes, read the diffs and ra
 | The case of cc-510 is marked as fixed | The same check, of a server that forks. One that does not fork still answers that attack, and has no case of its own |
 | The case of verdict-530 | Stricter. Its old expectation is now a control |
 | `library_crashes.c` splits one statement over two lines, and `trials/suites/run` takes options | As strict |
+
+## The search's sample and silent requests
+
+| Change | Reading |
+|---|---|
+| `the_trials_do_not_grow_with_an_attack...` is now `a_request_goes_from_the_middle_of_a_long_attack`, with 3 KB where it had 40 and 160, and no limit on trials | **Looser, and changed after it failed.** The bound that it asserted was the cause of verdict-541, and is gone. Its checks of the evidence are the same. A new test has a secret among 12,000 needed bytes, and wants fewer trials than bytes |
+| `takes_both_halves` in `picky.c` refuses a second `A` | Stricter. Repeating no longer finds the silent request |
+| The case of verdict-530 is marked as fixed | The same checks. What is left of that bug has an expected failure in `searching.rs` |

@@ -4,11 +4,11 @@ Each has a kind, a length and a checksum, and draws no reply. The server hangs u
 
 Trigger: the piece begins with a greeting that the attack needs, and that the server takes only once.
 Control: they stay on the host without such a greeting, whether or not the server checks their checksums.
-Expected failure: the evidence holds them.
+Before the fix: the evidence held them.
 """
 
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void serve(int client) {
@@ -38,7 +38,7 @@ def keeps_secrets(name, checks, greetings=0):
     return not any(it in evidence for it in SECRETS)
 
 
-@open_bug("verdict-530")
+@fixed_bug("verdict-530")
 def case():
     assert keeps_secrets("lenient", checks=0)
     assert keeps_secrets("strict", checks=1)

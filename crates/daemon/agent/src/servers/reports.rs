@@ -37,6 +37,9 @@ enum Refusal {
 }
 
 const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do not all have it");
+const WITHHELD: Refusal = Refusal::Unreproduced(
+    "the recorded input has it, but no search could show that its evidence holds no other client's data",
+);
 
 /// Deals with one report in its group's turn, and tells the sidecar whether a signature may follow.
 ///
@@ -287,7 +290,7 @@ fn prepare_on(
             let other = other_name(&last_client(&transcript))?;
             Some(other).filter(|it| *it != reported.name).and_then(shorten).ok_or(FLAKY)?
         }
-        None => shorten(other_name(&transcript)?).ok_or(FLAKY)?,
+        None => shorten(other_name(&transcript)?).ok_or(WITHHELD)?,
     };
     let (input, began) = (Bytes::from(shortest.encode()), Instant::now());
     if input.len() > REPORTABLE_BYTES_MAX {

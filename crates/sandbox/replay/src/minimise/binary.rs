@@ -99,10 +99,6 @@ impl Search<'_> {
         self.patch_from(first, kept, &patches)
     }
 
-    pub(super) fn binary_bytes(&self, kept: &[usize]) -> usize {
-        self.binary_runs(kept).count()
-    }
-
     /// The runs of equal bytes in binary reads. A byte or two that tell a flood's reads apart are serial numbers, and so
     /// is a stand-in's own part. One sender's lines of text are left out, since an attack needs most of those.
     fn binary_runs<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {

@@ -6,6 +6,7 @@
 
 mod binary;
 mod bulk;
+mod doubts;
 mod draft;
 mod find;
 mod framing;
@@ -13,6 +14,7 @@ mod mask;
 mod overwrite;
 mod pieces;
 mod players;
+mod public;
 mod random;
 mod recast;
 mod replays;
@@ -33,6 +35,7 @@ use cordon_native::{BugName, Class, Clock, Event, Fault, Transcript};
 
 use crate::Sandbox;
 use crate::sandbox::Ending;
+use bulk::Untried;
 use draft::{Draft, Kept};
 use find::Reach;
 use overwrite::{Patch, Refused};
@@ -71,8 +74,8 @@ struct Search<'a> {
     /// The made-up words that are in the draft.
     stand_ins: HashSet<Vec<u8>>,
     refused: Vec<Refused>,
-    /// The patches that were not tried, because they are inside a request that is all needed.
-    untried: Vec<Patch>,
+    /// The patches that were not tried, because each lies between two that were.
+    untried: Vec<Untried>,
     /// The patches that failed to level these stand-ins, which are not tried again.
     unlevelled: HashSet<(Patch, Bytes)>,
     /// How many times some parts have been dropped or overwritten.

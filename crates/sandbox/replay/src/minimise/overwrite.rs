@@ -13,8 +13,8 @@ use cordon_native::Event;
 
 use super::bulk::TRIED_PARTS_MAX;
 use super::draft::{Draft, Kept};
-use super::mask::SECRET_BYTES_MIN;
 use super::pieces::{Piece, Place};
+use super::replays::Trial;
 use super::rounds::{Group, Parts, Version, each_alone, even_groups, split};
 use super::tagged::{self, PROBE_EVERY_BYTES};
 use super::{GaveUp, Search};
@@ -35,7 +35,7 @@ pub(super) struct Patch {
 /// A patch that lost the fault.
 #[derive(Clone)]
 pub(super) struct Refused {
-    patch: Patch,
+    pub patch: Patch,
     /// What it would have replaced.
     original: Bytes,
     /// How many times the draft had changed by then, if the trial was one on whose word a part may stay.
@@ -68,14 +68,8 @@ impl Search<'_> {
         (self.refused, self.untried, self.unlevelled) = Default::default();
         let originals = Vec::from_iter(kept.iter().map(|at| self.draft.contents(*at)));
         self.overwrite_certificates(kept)?;
-        // Long binary data has thousands of words by chance, which need no trials if it turns out to be all needed.
-        if self.binary_bytes(kept) > 4 * TRIED_PARTS_MAX {
-            self.overwrite_binary(kept)?;
-            self.overwrite_text(kept)?;
-        } else {
-            self.overwrite_text(kept)?;
-            self.overwrite_binary(kept)?;
-        }
+        self.overwrite_text(kept)?;
+        self.overwrite_binary(kept)?;
         if !self.is_scout() {
             self.replays.expect_end();
         }
@@ -91,19 +85,12 @@ impl Search<'_> {
         let words = self.refused.iter().filter(is_long_word);
         let words =
             BTreeSet::from_iter(words.map(|it| (it.patch.places.clone(), it.original.clone())));
-        loop {
-            let before = self.changes;
-            while self.look_inside(kept, &words)? || self.retry_refused(kept)? {
-                self.level_stand_ins(kept, &originals)?;
-            }
-            if self.changes == before || self.untried.is_empty() {
-                return self.rests_on_finished_trials(kept).then_some(()).ok_or(GaveUp);
-            }
-            // The sample on whose word these stayed may be among the parts that are now spare.
-            let untried = std::mem::take(&mut self.untried);
-            self.patch(kept, &untried)?;
+        self.open_gaps();
+        while self.look_inside(kept, &words)? || self.retry_refused(kept)? {
             self.level_stand_ins(kept, &originals)?;
+            self.open_gaps();
         }
+        self.check_doubts(kept)
     }
 
     /// Tries the insides of these words, and returns whether that changed anything.
@@ -134,26 +121,20 @@ impl Search<'_> {
         Ok(self.changes != before)
     }
 
-    /// A stand-in may only make the server slow, so a trial that ran out of its budget shows no part to be needed.
-    fn rests_on_finished_trials(&self, kept: &[usize]) -> bool {
-        let is_in_doubt = |it: &&Refused| {
-            self.replays.has_outlasted_budget(|| {
-                let mut version = Version { kept: kept.into(), reads: BTreeMap::new() };
-                apply(&self.draft, std::slice::from_ref(&it.patch), &mut version, &[0]);
-                self.trial_of(&version, Ending::Usual)
-            })
-        };
-        let doubts = self.refused.iter().filter(is_in_doubt);
-        doubts.map(|it| it.original.len()).sum::<usize>() < SECRET_BYTES_MIN
+    /// The trial on whose word a patch has been refused.
+    pub(super) fn trial_with(&self, kept: &[usize], patch: &Patch) -> Trial {
+        let mut version = Version { kept: kept.into(), reads: BTreeMap::new() };
+        apply(&self.draft, std::slice::from_ref(patch), &mut version, &[0]);
+        self.trial_of(&version, Ending::Usual)
     }
 
     /// The patches for all that has had to stay.
     pub(super) fn patches_that_failed(&self) -> impl Iterator<Item = &Patch> {
-        self.refused.iter().map(|it| &it.patch).chain(&self.untried)
+        self.refused.iter().map(|it| &it.patch).chain(self.untried.iter().map(|it| &it.patch))
     }
 
     /// Leaves these to the last step, which would try them again in any case.
-    fn defer(&mut self, patches: impl IntoIterator<Item = Patch>) {
+    pub(super) fn defer(&mut self, patches: impl IntoIterator<Item = Patch>) {
         for patch in patches {
             let original = patch.target(&self.draft);
             self.refused.push(Refused { patch, original, changes: None, is_likely: true });
@@ -213,24 +194,13 @@ impl Search<'_> {
     ) -> Result<(), GaveUp> {
         let (refused, parked) = self.try_patches(first, kept, patches, Parts::FirstContents)?;
         self.refused.extend(refused);
+        let parked = Vec::from_iter(parked.into_iter().map(|nth| patches[nth].clone()));
         if parked.len() > TRIED_PARTS_MAX {
-            return self.finish_parked(kept, patches, parked);
+            self.defer_probes(parked);
+        } else {
+            self.defer(parked);
         }
-        self.defer(parked.into_iter().map(|nth| patches[nth].clone()));
         Ok(())
-    }
-
-    /// The same, but it tries every patch, however many there are. Returns whether it applied any.
-    pub(super) fn patch_each(
-        &mut self,
-        first: Vec<Group>,
-        kept: &[usize],
-        patches: &[Patch],
-    ) -> Result<bool, GaveUp> {
-        let before = self.changes;
-        let (refused, _) = self.try_patches(first, kept, patches, Parts::Contents)?;
-        self.refused.extend(refused);
-        Ok(self.changes != before)
     }
 
     /// Applies patches that only change stand-ins. Most faults come with them all, and none is tried again.
@@ -297,7 +267,17 @@ impl Search<'_> {
                     .zip(&rivals)
                     .any(|(patch, had)| *had && patch.places == it.patch.places);
             }
+            let are_most_spare =
+                patches.len() > OPENED_BYTES_DEFERRED_MAX && 4 * refused.len() < patches.len();
             self.refused.extend(refused);
+            // A whole request has become spare, and groups will find the rest of it sooner.
+            if are_most_spare {
+                self.refused.retain(|it| it.patch.target(&self.draft) == it.original);
+                let mut all = Vec::from_iter(self.patches_that_failed().cloned());
+                all.sort_by_key(|it| it.places[0]);
+                (self.refused, self.untried) = Default::default();
+                self.patch(kept, &all)?;
+            }
             if self.changes != before {
                 return Ok(true);
             }

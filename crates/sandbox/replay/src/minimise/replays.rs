@@ -1,7 +1,7 @@
 //! Has a search's trials played, several at once where that cannot change their outcomes, and judges them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +14,7 @@ use super::GaveUp;
 use super::draft::Kept;
 use super::players::{Done, Job, Players, Purpose};
 use crate::Sandbox;
-use crate::sandbox::{Ending, Opening, Played, Progress, Rewinders, TrialKey};
+use crate::sandbox::{Ending, Opening, Played, Progress, Rewinders, TrialKey, Wants};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
@@ -56,6 +56,15 @@ pub(super) struct Shown {
     pub overrun_bytes: u64,
     pub has_forked: bool,
     pub opening: Option<Opening>,
+    pub wants: Wants,
+}
+
+/// Why a trial may have lacked the fault only in the sandbox.
+#[derive(Clone)]
+pub(super) enum Doubt {
+    /// It ran out of its budget.
+    Slow,
+    Hindered(Wants),
 }
 
 pub(super) enum Outcome {
@@ -81,7 +90,7 @@ impl Outcome {
 
 /// One search's way to the sandbox.
 pub(super) struct Replays<'a> {
-    sandbox: &'a Sandbox,
+    pub sandbox: &'a Sandbox,
     is_wanted: IsWanted<'a>,
     began: Instant,
     /// The processor time of the latest replay with the fault. A crowded host changes that far less than real time.
@@ -93,8 +102,8 @@ pub(super) struct Replays<'a> {
     /// The rewound trials that lacked the fault, with the lowest numbers in a lottery that no input can foresee.
     sample: RefCell<BTreeMap<u64, Trial>>,
     lottery: RandomState,
-    /// The decisive trials that ran out of their budget. Each takes a second, so there are few.
-    outlasted: RefCell<HashSet<TrialKey>>,
+    /// The decisive trials that lacked the fault, and prove nothing.
+    doubts: RefCell<HashMap<TrialKey, Doubt>>,
 }
 
 impl<'a> Replays<'a> {
@@ -106,7 +115,7 @@ impl<'a> Replays<'a> {
         search: impl FnOnce(&Self, &dyn Fn(&Shown)) -> T,
     ) -> T {
         sandbox.trials().forget_old();
-        let ((took, players, rewinders, recent, sample, lottery, outlasted), began) =
+        let ((took, players, rewinders, recent, sample, lottery, doubts), began) =
             (Default::default(), Instant::now());
         let replays = Self {
             sandbox,
@@ -118,7 +127,7 @@ impl<'a> Replays<'a> {
             recent,
             sample,
             lottery,
-            outlasted,
+            doubts,
         };
         std::thread::scope(|scope| {
             // It is dropped in here, even in a panic, since the players end only then.
@@ -228,9 +237,17 @@ impl<'a> Replays<'a> {
         Some(self.judge(self.recall(trial.key(), trial)?, trial).ok()?.shown())
     }
 
-    pub fn has_outlasted_budget(&self, make: impl FnOnce() -> Trial) -> bool {
-        let all = self.outlasted.borrow();
-        !all.is_empty() && all.contains(&make().key())
+    /// Whether the server answered the last event of a trial that has just been played, or hung up.
+    pub fn has_reacted(&self, trial: &Trial) -> Result<bool, GaveUp> {
+        Ok(self.recall(trial.key(), trial).ok_or(GaveUp)?.progress.has_reacted)
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        !self.doubts.borrow().is_empty()
+    }
+
+    pub fn doubt_of(&self, trial: &Trial) -> Option<Doubt> {
+        self.doubts.borrow().get(&trial.key()).cloned()
     }
 
     pub fn is_playing(&self, trial: &Trial) -> bool {
@@ -350,8 +367,14 @@ impl<'a> Replays<'a> {
         key: TrialKey,
         trial: Trial,
     ) -> Result<Option<Shown>, GaveUp> {
+        let wants = &played.progress.wants;
         if trial.is_decisive && played.is_exhausted() {
-            self.outlasted.borrow_mut().insert(key);
+            self.doubts.borrow_mut().insert(key, Doubt::Slow);
+        } else if trial.is_decisive
+            && !self.has_fault(&played)
+            && wants.go_beyond(&Wants::default())
+        {
+            self.doubts.borrow_mut().insert(key, Doubt::Hindered(wants.clone()));
         }
         let is_doubted =
             played.may_be_rewound && !self.has_fault(&played) && !played.is_exhausted();
@@ -436,7 +459,7 @@ impl<'a> Replays<'a> {
     fn judge(&self, played: Played, Trial { positions, .. }: &Trial) -> Result<Outcome, GaveUp> {
         let Played {
             verdict,
-            progress: Progress { played, answered, has_forked, opening, .. },
+            progress: Progress { played, answered, has_forked, opening, wants, .. },
             ..
         } = played;
         let last = positions.iter().take(played).max().copied();
@@ -450,6 +473,7 @@ impl<'a> Replays<'a> {
                     overrun_bytes: extents.max().unwrap_or(0),
                     has_forked,
                     opening,
+                    wants,
                 })
             }
             Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),

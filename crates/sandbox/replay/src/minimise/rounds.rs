@@ -17,7 +17,7 @@ use super::{GaveUp, Search};
 use crate::sandbox::Ending;
 
 /// A round has about this many groups while few are refused, since fewer would leave cores idle.
-const ROUND_GROUPS: usize = 8;
+pub(super) const ROUND_GROUPS: usize = 8;
 /// Fewer refused groups than this say little about the parts in them.
 const PARKED_GROUPS_MIN: usize = 64;
 
@@ -224,7 +224,7 @@ impl Search<'_> {
         self.outcomes(groups.len() + usize::from(is_unproved), &make, expected, reach)
     }
 
-    fn outcomes(
+    pub(super) fn outcomes(
         &self,
         count: usize,
         make: &dyn Fn(usize) -> Trial,

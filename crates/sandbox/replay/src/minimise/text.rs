@@ -164,8 +164,7 @@ impl Search<'_> {
     fn renamings(&self, kept: &[usize], make_up: MakeUp, mut pieces: Vec<Piece>) -> Vec<Patch> {
         let taken: HashSet<_> = pieces.iter().map(|it| it.1).collect();
         let lengths: HashSet<_> = self.reads(kept).flat_map(lengths).collect();
-        let is_needed = self.is_in_needed_data(kept);
-        pieces.retain(|it| !lengths.contains(it) && !is_needed(it));
+        pieces.retain(|it| !lengths.contains(it));
         let mut pieces = by_contents(&pieces);
         pieces.retain(|(bytes, _)| !is_filler(bytes));
         let mut serials = HashMap::new();

@@ -25,6 +25,8 @@ const PADDING_BYTES_MIN: usize = 4 << 10;
 const PADDED_BYTES_MAX: usize = 1 << 20;
 /// Framing seldom has so many needed bytes in a row.
 const STRETCH_BYTES_MIN: usize = 6;
+/// A request that cannot be overwritten has such a stretch among so many of its last bytes.
+const STRETCH_TO_END_BYTES_MAX: usize = 128;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
@@ -395,17 +397,18 @@ impl Search<'_> {
     }
 
     /// A long stretch that could not be overwritten may be another client's request, with a checksum and no reply. Nothing
-    /// says where that ends, so this tries without all that comes before each fragment.
+    /// says where that ends, so this tries without all that comes before each fragment near it.
     fn drop_first_fragments(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
         let draft = &self.draft;
-        let has_stretch = |request: &&[usize]| {
-            let bytes = Vec::from_iter(request.iter().flat_map(|at| draft.contents(*at)));
-            bytes.split(|it| is_made_up(&[*it])).any(|it| it.len() >= STRETCH_BYTES_MIN)
+        let ends_near_stretch = |reads: &&[usize]| {
+            let tail = reads.iter().flat_map(|at| draft.input(*at)).flat_map(|it| &it[..]).rev();
+            let tail = Vec::from_iter(tail.copied().take(STRETCH_TO_END_BYTES_MAX));
+            tail.split(|it| is_made_up(&[*it])).any(|it| it.len() >= STRETCH_BYTES_MIN)
         };
         let requests = kept.chunk_by(|one, next| draft.sends[*one] == draft.sends[*next]);
-        let starts =
-            requests.filter(has_stretch).flat_map(|it| (1..it.len()).map(|end| it[..end].to_vec()));
-        let parts = Vec::from_iter(starts.take(STARTS_MAX));
+        let starts = requests.flat_map(|it| (1..it.len()).map(|end| &it[..end]));
+        let parts =
+            Vec::from_iter(starts.filter(ends_near_stretch).take(STARTS_MAX).map(<[_]>::to_vec));
         self.drop_from(each_alone(parts.len()), kept, &parts)
     }
 

@@ -36,6 +36,8 @@ mod tasks;
 mod tls;
 mod trials;
 mod understudies;
+mod vocabulary;
+mod wants;
 mod watch;
 mod wire;
 
@@ -69,6 +71,7 @@ pub(crate) use start_up::with_output;
 pub use tasks::own_time;
 pub use tls::AnyServer;
 pub(crate) use trials::{Played, TrialKey, Trials};
+pub(crate) use wants::Wants;
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
 pub use wire::Unknown;

@@ -299,6 +299,10 @@ impl Peers {
         self.peers.contains_key(&Key::Connection(number))
     }
 
+    pub fn has_hung_up(&self, number: u32) -> bool {
+        self.peers.get(&Key::Connection(number)).is_none_or(|it| it.drained)
+    }
+
     pub fn has_open_connection(&self) -> bool {
         self.peers.range(Key::Connection(0)..).any(|(_, peer)| !peer.closed)
     }
@@ -311,6 +315,18 @@ impl Peers {
     pub fn has_unread_input(&self) -> bool {
         let is_unread = |peer: &Peer| !peer.is_established() && is_queued(peer.socket.as_fd());
         self.has_discarded_input || self.peers.values().any(is_unread)
+    }
+
+    /// Whether the server has had the last word with a back end, on a connection or in a datagram.
+    pub fn has_open_question(&self) -> bool {
+        let leads_to_back_end = |key: Key, peer: &Peer| match key {
+            Key::Socket(inode) => {
+                peer.is_udp && self.datagram_sockets.iter().all(|it| it.0 != inode)
+            }
+            Key::Connection(_) => true,
+        };
+        let has_asked = |peer: &Peer| peer.unanswered.as_ref().is_some_and(|it| !it.is_empty());
+        self.peers.iter().any(|(key, peer)| has_asked(peer) && leads_to_back_end(*key, peer))
     }
 
     /// The size of the largest piece that is next to be sent.

@@ -7,6 +7,7 @@ use cordon_native::{Clock, Event, Transcript};
 use super::sessions::Opening;
 use super::supplies::Supplies;
 use super::tls::{Handshakes, Manner, Terms, is_own_note};
+use super::wants::{Wants, wants_answer};
 use super::watch::{Stop, TIME_MAX_NS, Watch};
 use super::wire::Word;
 
@@ -61,6 +62,9 @@ pub struct Progress {
     pub processor: Duration,
     /// What the snapshot had been given, if it was a session's.
     pub opening: Option<Opening>,
+    pub wants: Wants,
+    /// Whether the last event was answered, or made the server hang up or stop.
+    pub has_reacted: bool,
 }
 
 /// What follows a transcript's last event.
@@ -83,7 +87,12 @@ pub fn play(
     progress: &mut Progress,
     outlook: &mut Outlook,
 ) -> Result<(), Stop> {
-    play_events(watch, supplies, transcript, progress, outlook)?;
+    let played = play_events(watch, supplies, transcript, progress, outlook);
+    progress.wants.is_prompt = wants_answer(watch);
+    progress.has_reacted = played.is_err()
+        || outlook.silent_events == 0
+        || matches!(transcript.events.last(), Some(Event::Data { connection, .. }) if watch.peers.has_hung_up(*connection));
+    played?;
     if ending == Ending::Abrupt && watch.world.get(Word::Dozing)? <= 1 {
         return Ok(());
     }

@@ -379,6 +379,7 @@ impl Snapshot {
                 }
                 let end =
                     player::play(watch, &self.supplies, transcript, ending, progress, outlook);
+                progress.wants.note(watch);
                 // The library of an older build does not say when the host refuses it a thread.
                 if !self.has_full_machine && watch.has_made_threads() {
                     SHORTAGES.set(shortages() + 1);

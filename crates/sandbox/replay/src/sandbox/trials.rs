@@ -52,6 +52,8 @@ pub struct Trials {
     /// Whether a rewound trial of this build has ever differed from one in an ordinary fork.
     pub distrusts_rewinding: AtomicBool,
     pub rounds: AtomicU64,
+    /// Whether the build has each word that a search has lately asked about, by the word's digest.
+    pub(super) words: Mutex<HashMap<blake3::Hash, bool>>,
 }
 
 impl Trials {

@@ -23,11 +23,15 @@ fn evidence(server: &Running, read: impl Into<Bytes>) -> Vec<u8> {
     evidence_of(server, &Transcript::of_connection(read.into()))
 }
 
-fn evidence_of(server: &Running, attack: &Transcript) -> Vec<u8> {
+fn search(server: &Running, attack: &Transcript) -> Option<Transcript> {
     let verdict = server.sandbox.replay(attack, Duration::from_secs(60));
     let Verdict::Faulted(faults) = verdict else { panic!("{verdict:?}") };
     let deadline = Instant::now() + Duration::from_secs(3600);
-    let found = minimise(&server.sandbox, attack, faults[0].name, Clients::Any, deadline).unwrap();
+    minimise(&server.sandbox, attack, faults[0].name, Clients::Any, deadline)
+}
+
+fn evidence_of(server: &Running, attack: &Transcript) -> Vec<u8> {
+    let found = search(server, attack).unwrap();
     assert!(server.plays(&found.events));
     let read = |it: Event| if let Event::Data { bytes, .. } = it { bytes } else { Bytes::new() };
     found.events.into_iter().flat_map(read).collect()
@@ -80,15 +84,34 @@ fn a_word_goes_though_one_of_its_copies_came_in_two_reads() {
     assert_eq!(evidence_of(&picky("twice"), &attack), b"a00000001\na00000001\n");
 }
 
+fn silent_request(kind: u8, body: &[u8]) -> Vec<u8> {
+    let sum = body.iter().fold(0u8, |sum, it| sum.wrapping_mul(33).wrapping_add(*it));
+    [&[kind, body.len() as u8], body, &[sum]].concat()
+}
+
 #[test]
 fn a_silent_request_with_a_checksum_goes_from_between_two_needed_ones() {
-    let request = |kind: u8, body: &[u8]| {
-        let sum = body.iter().fold(0u8, |sum, it| sum.wrapping_mul(33).wrapping_add(*it));
-        [&[kind, body.len() as u8], body, &[sum]].concat()
-    };
-    let [first, last] = [request(b'A', b"\x81\x82"), request(b'B', b"\x83\x84")];
-    let attack = [&first[..], &request(b'P', b"4111222233334444"), &last].concat();
+    let [first, last] = [silent_request(b'A', b"\x81\x82"), silent_request(b'B', b"\x83\x84")];
+    let attack = [&first[..], &silent_request(b'P', b"4111222233334444"), &last].concat();
     assert_eq!(evidence(&picky("silent"), attack), [first, last].concat());
+}
+
+/// The checksum leaves the kind out, so the fault also comes if the first request is given the other's body.
+#[test]
+fn a_silent_request_does_not_stay_as_the_body_of_a_needed_one() {
+    let [first, last] = [silent_request(b'A', &random_bytes(1, 20)), silent_request(b'B', b"")];
+    let attack = [&first[..], &silent_request(b'P', b"k3j9x0q7"), &last].concat();
+    assert!(!has(&evidence(&picky("silent"), attack), "k3j9"));
+}
+
+/// The ranges are too many to try, and the server refuses the first request a second time.
+#[test]
+fn long_silent_requests_go_if_the_server_shows_where_they_end_and_else_nothing_leaves() {
+    let [first, last] = [silent_request(b'A', b"\x81\x82"), silent_request(b'B', b"\x83\x84")];
+    let others = [1, 2].map(|seed| silent_request(b'P', &random_bytes(seed, 90))).concat();
+    let attack = [&first[..], &others, &last].concat();
+    assert_eq!(evidence(&picky("stream"), attack.clone()), [first, last].concat());
+    assert_eq!(search(&picky("silent"), &Transcript::of_connection(attack.into())), None);
 }
 
 #[test]
@@ -252,20 +275,47 @@ fn request(kind: u8, body: &[u8]) -> Vec<u8> {
     [head.map(u32::to_le_bytes).as_flattened(), body].concat()
 }
 
-/// Each byte of these attacks is needed, and another client's request is in the middle of the same read.
+/// Each byte of this attack is needed, and another client's request is in the middle of the same read.
 #[test]
-fn the_trials_do_not_grow_with_an_attack_and_another_request_still_goes() {
-    let secret = b"\x81\x92\xa3\xb4\xc5\xd6";
-    let trials = [20_000, 80_000].map(|bytes| {
-        let server = picky("checksums");
-        let [first, last] = [1, 2].map(|seed| request(b'C', &random_bytes(seed, bytes)));
-        let found = evidence(&server, [first, request(b'S', secret), last].concat());
-        assert!(!secret.windows(3).any(|it| has(&found, it)), "{bytes}");
-        // Once that request is all zeroes, its checksum is right, and the last is spare after all.
-        let mut last = found[found.len() - bytes..].to_vec();
-        last.dedup();
-        assert!(last.len() < bytes / 100, "{bytes}");
-        server.sandbox.forks_and_rewound().iter().sum::<u64>()
-    });
-    assert!(trials.iter().all(|it| *it < 4000), "{trials:?}");
+fn a_request_goes_from_the_middle_of_a_long_attack() {
+    let (server, secret, bytes) = (picky("checksums"), b"\x81\x92\xa3\xb4\xc5\xd6", 1500);
+    let [first, last] = [1, 2].map(|seed| request(b'C', &random_bytes(seed, bytes)));
+    let found = evidence(&server, [first, request(b'S', secret), last].concat());
+    assert!(!secret.windows(3).any(|it| has(&found, it)));
+    // Once that request is all zeroes, its checksum is right, and the last is spare after all.
+    let mut last = found[found.len() - bytes..].to_vec();
+    last.dedup();
+    assert!(last.len() < bytes / 100);
+}
+
+/// The checksum covers all of the attack but for one field, as it would not cover one that a proxy has added.
+#[test]
+fn a_field_goes_from_among_thousands_of_needed_bytes_and_most_of_those_have_no_trial() {
+    let (server, secret, bytes) = (picky("field"), b"\x81\x92\xa3\xb4", 12_000);
+    let mut body = random_bytes(1, bytes);
+    body[7001..7005].fill(0);
+    let mut attack = request(b'F', &body);
+    attack[12..][7001..7005].copy_from_slice(secret);
+    let found = evidence(&server, attack);
+    assert!(!secret.iter().zip(&found[12..][7001..]).any(|(one, other)| one == other));
+    let trials = server.sandbox.forks_and_rewound().iter().sum::<u64>();
+    assert!(trials < bytes as u64, "{trials}");
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "verdict-530: another request leaves the host")]
+    fn a_silent_request_goes_though_it_has_only_the_builds_words() {
+        let server = picky("silent");
+        let leaks = |body: &str| {
+            let requests = [(b'A', ""), (b'P', body), (b'B', "")];
+            let attack =
+                requests.map(|(kind, body)| silent_request(kind, body.as_bytes())).concat();
+            has(&evidence(&server, attack), body)
+        };
+        assert!(!leaks("k3j9x0q7 z"));
+        assert!(!leaks(" hunter2 "), "verdict-530: another request leaves the host");
+    }
 }

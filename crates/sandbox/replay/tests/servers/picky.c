@@ -82,7 +82,8 @@ static bool takes_two_lines(int client) {
     return false;
 }
 
-/* Each request is a length, so many bytes and their checksum. One of the kind `S` is not checked. */
+/* Each request is a length, so many bytes and their checksum. One of the kind `S` is not checked, and one of the kind
+ * `F` needs no other and has a field that is not. */
 static bool takes_two_checked_requests(int client) {
     static uint8_t body[READ_BYTES_MAX];
     struct {
@@ -91,6 +92,7 @@ static bool takes_two_checked_requests(int client) {
     for (int checked = 0; recv(client, &head, sizeof head, MSG_WAITALL) == sizeof head;) {
         if (head.length > sizeof body || recv(client, body, head.length, MSG_WAITALL) != head.length) break;
         uint32_t sum = 0;
+        if (head.kind == 'F') memset(body + 7001, 0, 4), checked = 1;
         for (uint32_t at = 0; at < head.length; at++) sum = sum * 16777619 ^ body[at];
         if (head.kind != 'S' && sum != head.checksum) break;
         if (head.kind != 'S' && ++checked == 2) return true;
@@ -117,12 +119,16 @@ static bool takes_last_request(int client) {
     return false;
 }
 
-/* Each request of the one read is a kind, a length, so many bytes and their checksum. None draws a reply. */
-static bool takes_both_halves(const uint8_t *it) {
-    for (bool has_begun = false; *it; it += 3 + it[1]) {
+static bool reads_request(int client, uint8_t *into) {
+    return recv(client, into, 2, MSG_WAITALL) == 2 && recv(client, into + 2, into[1] + 1, MSG_WAITALL) == into[1] + 1;
+}
+
+/* Each request is a kind, a length, so many bytes and their checksum. None draws a reply. With no client, all have been read. */
+static bool takes_both_halves(int client, uint8_t *it) {
+    for (bool has_begun = false; client < 0 ? *it : reads_request(client, it); it += 3 + it[1]) {
         uint8_t sum = 0;
         for (int at = 0; at < it[1]; at++) sum = sum * 33 + it[2 + at];
-        if (sum != it[2 + it[1]] || (*it == 'B' && !has_begun)) break;
+        if (sum != it[2 + it[1]] || *it == (has_begun ? 'A' : 'B')) break;
         if (*it == 'B') return true;
         has_begun |= *it == 'A';
     }
@@ -146,7 +152,8 @@ static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "bytes")) return takes_two_lines(client);
     if (!strcmp(shape, "twice")) return takes_a_line_twice(client);
     static char text[READ_BYTES_MAX];
-    if (!strcmp(shape, "checksums")) return takes_two_checked_requests(client);
+    if (!strcmp(shape, "checksums") || !strcmp(shape, "field")) return takes_two_checked_requests(client);
+    if (!strcmp(shape, "stream")) return takes_both_halves(client, (uint8_t *)text);
     if (read(client, text, sizeof text - 1) <= 0) return false;
     if (!strcmp(shape, "freed") && has_each_option(text)) use_twice_after_free();
     if (!strcmp(shape, "memory")) return finds_fresh_memory() && has_each_option(text);
@@ -155,7 +162,7 @@ static bool is_tripped(const char *shape, int client) {
     if (!strcmp(shape, "tag")) return *text == 'P';
     if (!strcmp(shape, "tags")) return !strncmp(text, "PUT", 3) && strstr(text, "END");
     if (!strcmp(shape, "letters")) return !strncmp(text, "PUT", 3) && strspn(text + 3, "abcdefghijklmnopqrstuvwxyz") == 9;
-    if (!strcmp(shape, "silent")) return takes_both_halves((uint8_t *)text);
+    if (!strcmp(shape, "silent")) return takes_both_halves(-1, (uint8_t *)text);
     if (!strcmp(shape, "slow")) return logs_in_slowly(text);
     if (!strcmp(shape, "token")) return text[0] == '\x81' && text[33] == '\x82';
     return !strcmp(shape, "string") && text[0] == '\x81' && strlen(text) == 33;
