@@ -28,6 +28,8 @@ enum {
     ONE_WAY_SLOT_MIN = 32,
     REGION_COUNT = ONE_WAY_REGIONS + ONE_WAY_COUNT,
     BIN_SLOTS = 63,
+    /* A slot of this size is whole pages. The kernel clears them, so that those that the program never touches cost nothing. */
+    ZERO_BY_KERNEL_BYTES = 1 << 20,
 };
 #define BLOCK_BYTES_MAX ((1UL << 34) - 1)
 
@@ -46,7 +48,8 @@ struct region {
     uint32_t used;      /* Slots from here on were never handed out. Slot 0 never is. */
     uint8_t tag_words;  /* A large slot keeps its slack in a second word. */
     bool has_parents;   /* A pool has carved up one of its blocks. */
-    uint16_t bin_limit;
+    bool has_shrunk;    /* `realloc` has shrunk one of its blocks in place. */
+    uint8_t bin_limit;
 };
 
 /* Free slots that one thread may use without a lock. */
@@ -69,6 +72,8 @@ extern __thread struct bin *cordon_bins;
 __attribute__((noinline)) uint32_t cordon_heap_refill(unsigned region);
 __attribute__((noinline)) void cordon_heap_spill(struct slot slot);
 __attribute__((noinline)) void cordon_heap_start_once(void);
+/* Returns `block`, which is the start of a slot. */
+__attribute__((noinline)) char *cordon_clear_slot(const struct region *region, char *block);
 /* This is only an estimate while other threads allocate. */
 size_t cordon_heap_in_use(void);
 void cordon_heap_lock_all(void);
@@ -148,6 +153,12 @@ static inline bool has_cached_slot(size_t bytes) {
     return bytes < SMALL_SLOT_MAX - 7 && cordon_bins && cordon_bins[PLAIN_REGIONS + last_plain_byte(bytes) / 16].count;
 }
 
+/* A block that shrinks has no margin, since programs read the bytes that it gave up. So in a region where blocks shrink, a slot
+ * is cleared before it is used again, and a short read finds only zeros or what the block's own owner wrote. */
+static inline char *clear_if_blocks_shrink(const struct region *region, char *block) {
+    return UNLIKELY(region->has_shrunk) ? cordon_clear_slot(region, block) : block;
+}
+
 /* This is `take_slot` and `set_tag`, with what is known of a small plain slot worked in. */
 static inline void *take_cached_block(size_t bytes, uint32_t origin) {
     size_t size_class = last_plain_byte(bytes) / 16;
@@ -157,7 +168,7 @@ static inline void *take_cached_block(size_t bytes, uint32_t origin) {
     ((uint32_t *)slots)[~index] = origin | (size_class * 16 + 15 - bytes) << SLACK_SHIFT | BLOCK_LIVE;
     char *block = slots + index * (size_class + 1) * 16;
     clear_margin(block + bytes);
-    return block;
+    return clear_if_blocks_shrink(&cordon_regions[PLAIN_REGIONS + size_class], block);
 }
 
 /* Comes before a block changes its size in its slot. What it had, and its old margin, keep their bytes as they would in the C

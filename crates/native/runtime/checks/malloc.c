@@ -10,7 +10,7 @@
 #include "checks.h"
 #include "cordon_undo.h"
 
-enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
+enum { MALLOC_ALIGNMENT = 16 };
 
 __thread uint32_t cordon_origin;
 /* What checked code is about to release, if that is no live block. */
@@ -110,7 +110,6 @@ REPLACES_LIBC void *calloc(size_t count, size_t size) {
     if (__builtin_mul_overflow(count, size, &bytes)) bytes = SIZE_MAX;
     void *block = allocate(bytes);
     if (!block) return NULL;
-    /* A large slot is whole pages. Those that the program never touches should cost nothing. */
     if (bytes >= ZERO_BY_KERNEL_BYTES && madvise(block, bytes, MADV_DONTNEED) == 0) return block;
     return memset(block, 0, bytes);
 }
@@ -146,6 +145,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     struct slot slot = in_heap(block) ? slot_at(block) : (struct slot){NULL, 0};
     if (slot.index && slot_state(slot) == BLOCK_HELD) block = slot_start(slot);
     if (!slot.index || slot_start(slot) != block) cordon_give_up("realloc(): invalid pointer\n");
+    if (UNLIKELY(!slot.region->has_shrunk) && bytes < block_bytes(slot) && !cordon_harness) slot.region->has_shrunk = true;
     bool fits = bytes <= BLOCK_BYTES_MAX && slot.region == &cordon_regions[PLAIN_REGIONS + class_for(last_plain_byte(bytes))];
     if (fits && slot_state(slot) == BLOCK_LIVE && !cordon_mode) {
         move_margin(slot, bytes);

@@ -40,6 +40,12 @@ static bool is_count_due(struct waste *waste, size_t added) {
     return true;
 }
 
+char *cordon_clear_slot(const struct region *region, char *block) {
+    if (region->slot_bytes >= ZERO_BY_KERNEL_BYTES && !madvise(block, region->slot_bytes, MADV_DONTNEED)) return block;
+    /* The last bytes are the next block's margin. */
+    return __builtin_memset(block, 0, region->slot_bytes - CORDON_SHORT_READ_BYTES);
+}
+
 bool cordon_may_keep_slot(struct slot slot, size_t bytes) {
     struct waste *waste = &wastes[slot.region - cordon_regions];
     const size_t added = waste_of(slot.region, bytes) - waste_of(slot.region, block_bytes(slot));

@@ -94,7 +94,7 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
     /* The padding before a watched slot is never cleared, and a one-way slot starts out marked all over. */
     bool is_first_use = !is_one_way(slot) && !*slot_tag(slot);
     char *block = slot_start(slot);
-    if (*slot_tag(slot) && !cordon_harness) clear_margin(block + bytes);
+    if (*slot_tag(slot) && !cordon_harness) clear_margin(clear_if_blocks_shrink(slot.region, block) + bytes);
     set_tag(slot, bytes, origin, watched ? BLOCK_MARKED : BLOCK_LIVE);
     if (watched) {
         size_t marked = smaller(slot.region->slot_bytes, bytes + (is_one_way(slot) ? CORDON_GRANULE : PAGE_BYTES));
@@ -124,7 +124,7 @@ static inline void *take_cached_watched(size_t bytes, uint32_t origin) {
         __builtin_prefetch(next + slot_bytes - 1);
     }
     cordon_shadow_fit(slots + index * slot_bytes, bytes, slot_bytes);
-    clear_margin(slots + index * slot_bytes + bytes);
+    clear_margin(clear_if_blocks_shrink(&cordon_regions[WATCHED_REGIONS + size_class], slots + index * slot_bytes) + bytes);
     prepare_bytes(slots + index * slot_bytes, bytes, origin);
     return slots + index * slot_bytes;
 }

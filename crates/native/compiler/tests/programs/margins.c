@@ -45,6 +45,21 @@ CASE(a_block_that_shrinks_keeps_its_bytes) {
     EXPECT(holds(realloc(block, 96), 100, SECRET));
 }
 
+/* The first round shows the allocator that blocks of this size shrink. */
+CASE(a_block_that_shrinks_shows_no_earlier_owner) {
+    static const size_t sizes[] = {100, 1000, 4000, 70000, 3 << 20};
+    for (size_t at = 0; at < 2 * sizeof sizes / sizeof *sizes; at++) {
+        const size_t bytes = sizes[at / 2], kept = bytes - bytes / 8;
+        char *earlier = malloc(bytes);
+        fill(earlier, bytes), free(earlier);
+        char *block = malloc(bytes);
+        fill(block, kept);
+        char *shrunk = realloc(block, kept);
+        if (at % 2) expect_margins(shrunk, kept);
+        free(shrunk);
+    }
+}
+
 CASE(pieces_of_a_pool) {
     for (size_t bytes = 200; bytes; bytes--) {
         struct pool pool = {malloc(4096), 0};
