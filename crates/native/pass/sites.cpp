@@ -3,6 +3,9 @@
 // changes nothing: when accesses merge, their locations are lost but their scopes are united.
 #include "sites.h"
 
+#include <map>
+#include <set>
+
 #include "llvm/ADT/StringExtras.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/Demangle/Demangle.h"
@@ -13,6 +16,7 @@
 #include "llvm/IR/PatternMatch.h"
 #include "llvm/Support/BLAKE3.h"
 #include "llvm/Support/EndianStream.h"
+#include "llvm/Support/LEB128.h"
 #include "llvm/Support/Path.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
@@ -259,13 +263,21 @@ void Sites::emitTable(Module &module) const {
     };
     raw_string_ostream recordStream(records), tableStream(table);
     support::endian::Writer record(recordStream, endianness::little), header(tableStream, endianness::little);
-    for (const auto &[key, site] : published) {
-        record.write(key);
-        record.write<uint32_t>(
-            {offsetOf(site.function, true), offsetOf(site.file, false), offsetOf(site.variable, true), site.line});
+    std::map<std::array<uint32_t, 3>, std::set<std::pair<unsigned, uint64_t>>> groups;
+    for (const auto &[key, site] : published)
+        groups[{offsetOf(site.function, true), offsetOf(site.file, false), offsetOf(site.variable, true)}].emplace(site.line, key);
+    for (const auto &[names, members] : groups) {
+        for (uint32_t offset : names) encodeULEB128(offset, recordStream);
+        encodeULEB128(members.size(), recordStream);
+        unsigned earlier = 0;
+        for (const auto &[line, key] : members) {
+            for (unsigned shift = 0; shift < CORDON_SITE_KEY_BITS; shift += 8) record.write(uint8_t(key >> shift));
+            encodeULEB128(line - std::exchange(earlier, line), recordStream);
+        }
     }
+    const uint32_t groupsBytes = records.size();
     for (const std::string &name : allocators) record.write(offsetOf(name, false));
-    header.write<uint32_t>({1, uint32_t(published.size()), uint32_t(allocators.size()), uint32_t(texts.size())});
+    header.write<uint32_t>({2, groupsBytes, uint32_t(allocators.size()), uint32_t(texts.size())});
 
     Constant *bytes = ConstantDataArray::getString(module.getContext(), table + records + texts, false);
     auto *global =

@@ -4,10 +4,14 @@
 //!
 //! | Field | Bytes |
 //! |---|---|
-//! | The version, which is 1; the counts of sites and of allocators; the length of the texts | 4 each |
-//! | For each site: its key; its function, file and variable; its line | 8; 4 each; 4 |
+//! | The version, which is 2; the length of the groups; the count of allocators; the length of the texts | 4 each |
+//! | For each group of sites: their function, file and variable, and their count | LEB128 each |
+//! | ... and for each of those sites: its key; how far its line is past the previous one's, or past 0 | 7; LEB128 |
 //! | For each allocator: its name, one of its settings, or `?` and the name of a suspected one | 4 |
 //! | The texts, each ending in a zero byte. A name above is an offset into them | |
+//!
+//! Release 0.3.0 wrote version 1, which has a count of sites and no groups. A site there is its key in 8 bytes, and
+//! then its function, file, variable and line in 4 each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
@@ -20,8 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::name::SiteKey;
 
-const VERSION: u32 = 1;
-const SITE_BYTES: usize = 24;
+const UNGROUPED_SITE_BYTES: usize = 24;
 
 /// A place in the source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,25 +93,44 @@ impl Sites {
     }
 
     fn read_unit(&mut self, rest: &mut &[u8]) -> Result<(), SitesError> {
-        if rest.try_get_u32_le()? != VERSION {
-            return Err(SitesError::Version);
-        }
+        let (is_grouped, unit_bytes) = match rest.try_get_u32_le()? {
+            1 => (false, UNGROUPED_SITE_BYTES),
+            2 => (true, 1),
+            _ => return Err(SitesError::Version),
+        };
         let mut length = |bytes: usize| rest.try_get_u32_le().map(|count| count as usize * bytes);
-        let lengths = [length(SITE_BYTES)?, length(4)?, length(1)?];
+        let lengths = [length(unit_bytes)?, length(4)?, length(1)?];
         let [sites, allocators, texts] =
             lengths.map(|length| rest.split_off(..length).ok_or(SitesError::Damaged));
         let (mut sites, mut allocators) = (sites?, allocators?);
         let mut texts = Texts { bytes: texts?, known: BTreeMap::new() };
         while !sites.is_empty() {
-            let key = SiteKey::new(sites.try_get_u64_le()?).ok_or(SitesError::Damaged)?;
-            let (function, file) = (texts.next(&mut sites)?, texts.next(&mut sites)?);
-            let variable = Some(texts.next(&mut sites)?).filter(|name| !name.is_empty());
-            let line = sites.try_get_u32_le()?;
-            self.sites.insert(key, Site { function, file, line, variable });
+            if is_grouped {
+                self.read_group(&mut sites, &mut texts)?;
+            } else {
+                let key = sites.try_get_u64_le()?;
+                let mut next = || sites.try_get_u32_le();
+                self.add(key, texts.site([next()?, next()?, next()?], next()?)?)?;
+            }
         }
         while !allocators.is_empty() {
-            self.allocators.insert(texts.next(&mut allocators)?.to_string());
+            self.allocators.insert(texts.at(allocators.try_get_u32_le()?)?.to_string());
         }
+        Ok(())
+    }
+
+    fn read_group(&mut self, rest: &mut &[u8], texts: &mut Texts) -> Result<(), SitesError> {
+        let mut site = texts.site([leb128(rest)?, leb128(rest)?, leb128(rest)?], 0)?;
+        for _ in 0..leb128(rest)? {
+            let key = rest.try_get_uint_le(SiteKey::BITS as usize / 8)?;
+            site.line = site.line.checked_add(leb128(rest)?).ok_or(SitesError::Damaged)?;
+            self.add(key, site.clone())?;
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, key: u64, site: Site) -> Result<(), SitesError> {
+        self.sites.insert(SiteKey::new(key).ok_or(SitesError::Damaged)?, site);
         Ok(())
     }
 
@@ -145,6 +167,12 @@ impl Sites {
     }
 }
 
+fn leb128(rest: &mut &[u8]) -> Result<u32, SitesError> {
+    let (number, after) = postcard::take_from_bytes(rest).map_err(|_| SitesError::Damaged)?;
+    *rest = after;
+    Ok(number)
+}
+
 /// One unit's texts. Many sites share each of them.
 struct Texts<'a> {
     bytes: &'a [u8],
@@ -152,9 +180,16 @@ struct Texts<'a> {
 }
 
 impl Texts<'_> {
-    /// Reads an offset from `record`, and returns the text there.
-    fn next(&mut self, record: &mut &[u8]) -> Result<Arc<str>, SitesError> {
-        let offset = record.try_get_u32_le()?;
+    fn site(
+        &mut self,
+        [function, file, variable]: [u32; 3],
+        line: u32,
+    ) -> Result<Site, SitesError> {
+        let variable = Some(self.at(variable)?).filter(|name| !name.is_empty());
+        Ok(Site { function: self.at(function)?, file: self.at(file)?, line, variable })
+    }
+
+    fn at(&mut self, offset: u32) -> Result<Arc<str>, SitesError> {
         if let Some(text) = self.known.get(&offset) {
             return Ok(text.clone());
         }
