@@ -160,6 +160,36 @@ Instruction *placeAfter(Instruction &point) {
     return next;
 }
 
+// The back end folds such an address into the instruction that uses it. Those of the function's variables are left alone.
+bool costsNothing(const Value *address) {
+    // The program's own thread-local variables may take a call to find.
+    if (auto *intrinsic = dyn_cast<IntrinsicInst>(address))
+        return intrinsic->getIntrinsicID() == Intrinsic::threadlocal_address && intrinsic->getArgOperand(0)->getName() == "cordon_origin";
+    auto *step = dyn_cast<GetElementPtrInst>(address);
+    return step && step->hasAllConstantIndices() && !isa<AllocaInst>(getUnderlyingObject(step, 0));
+}
+
+// Gives `user` its own calculation of each such address that comes from another block.
+void repeatAddresses(Instruction &user) {
+    for (Use &operand : user.operands()) {
+        if (!costsNothing(operand) || cast<Instruction>(operand)->getParent() == user.getParent()) continue;
+        Instruction *own = cast<Instruction>(operand)->clone();
+        own->insertBefore(&user);
+        operand.set(own);
+        repeatAddresses(*own);
+    }
+}
+
+// An address that is live at a point would need a register of its own all the way there, which the plain build does not give it.
+void shortenAddresses(Function &function) {
+    SmallVector<WeakTrackingVH> addresses;
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
+        if (costsNothing(instruction)) addresses.push_back(instruction);
+        if (!isa<PHINode>(instruction)) repeatAddresses(*instruction);
+    }
+    RecursivelyDeleteTriviallyDeadInstructionsPermissive(addresses);
+}
+
 class Builder {
 public:
     Builder(Function &function, const Variables &frame)
@@ -170,6 +200,7 @@ public:
             Instruction *next = placeAfter(*point);
             points[next->getParent()->splitBasicBlock(next)];
         }
+        shortenAddresses(original);
         for (Argument &parameter : original.args()) noteWhereLive(parameter, nullptr);
         for (Instruction &instruction : instructions(original)) {
             if (!frame.contains(&instruction) && !noteIfFixed(&instruction)) noteWhereLive(instruction, instruction.getParent());

@@ -41,6 +41,11 @@ bool isGivenOnlyFields(const LoadInst &load, const User &user) {
     });
 }
 
+// In a resumed copy, each works out the address for itself.
+bool storesBack(const StoreInst &store, const LoadInst &load) {
+    return store.getPointerOperand()->getPointerOffsetFrom(load.getPointerOperand(), load.getDataLayout()) == 0;
+}
+
 bool onlySteers(const Instruction &read) {
     auto *load = dyn_cast<LoadInst>(&read);
     if (!load) return compares(read);
@@ -50,7 +55,7 @@ bool onlySteers(const Instruction &read) {
     for (size_t at = 0; at < derived.size(); at++) {
         for (const User *user : derived[at]->users()) {
             auto *store = dyn_cast<StoreInst>(user);
-            if (compares(*user) || (store && store->getPointerOperand() == load->getPointerOperand())) continue;
+            if (compares(*user) || (store && storesBack(*store, *load))) continue;
             if (isa<GetElementPtrInst>(user) && isIndex(*load, *derived[at])) continue;
             const bool computes = isa<CastInst, BinaryOperator, PHINode, SelectInst, FreezeInst>(user);
             if (!computes && !isGivenOnlyFields(*load, *user)) return false;
