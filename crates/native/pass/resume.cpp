@@ -205,10 +205,7 @@ public:
         for (Instruction &instruction : instructions(original)) {
             if (!frame.contains(&instruction) && !noteIfFixed(&instruction)) noteWhereLive(instruction, instruction.getParent());
         }
-        for (auto &[block, values] : points) {
-            for (Value *value : std::exchange(values, {})) (words[block].size() < wordCount && isWord(*value) ? words[block] : values).push_back(value);
-            bufferBytes = std::max(bufferBytes, bytesFor(values));
-        }
+        arrangeValues();
         Resumed resumed = copy();
         for (auto [point, test] : zip(given, divert(*resumed.function))) resumed.tests.emplace_back(point, test);
         return resumed;
@@ -243,6 +240,20 @@ private:
     static bool isWord(const Value &value) {
         const Type *type = value.getType();
         return type->isPointerTy() ? !type->getPointerAddressSpace() : type->isIntegerTy() && type->getIntegerBitWidth() <= 64;
+    }
+
+    // Values that are live at many points come first, so that those points can share the code that passes them.
+    void arrangeValues() {
+        // Each value's count of points, and a number that breaks ties.
+        DenseMap<Value *, std::pair<unsigned, int>> ranks;
+        for (const auto &values : make_second_range(points)) {
+            for (Value *value : values) ranks.try_emplace(value, 0, -int(ranks.size())).first->second.first++;
+        }
+        for (auto &[block, values] : points) {
+            sort(values, [&](Value *one, Value *other) { return ranks[one] > ranks[other]; });
+            for (Value *value : std::exchange(values, {})) (words[block].size() < wordCount && isWord(*value) ? words[block] : values).push_back(value);
+            bufferBytes = std::max(bufferBytes, bytesFor(values));
+        }
     }
 
     // The buffer holds the variables' addresses, and then the point's own values.
@@ -379,46 +390,67 @@ private:
         return list;
     }
 
+    // Returns a block that stores `values` and goes on to `exit`. Lists that start alike share the blocks for that part.
+    BasicBlock *storing(ArrayRef<Value *> values, BasicBlock *exit) {
+        BasicBlock *next = exit;
+        for (auto [at, value] : enumerate(values)) {
+            BasicBlock *&block = stores[{next, value}];
+            if (!block) {
+                builder.SetInsertPoint(block = BasicBlock::Create(original.getContext(), "", &original));
+                store(value, bytesFor(values.take_front(at)));
+                builder.CreateBr(next);
+            }
+            next = block;
+        }
+        return next;
+    }
+
+    // `passed` has the point's number, and then its words.
+    void callCopy(Function &resumed, BasicBlock *exit, MutableArrayRef<SSAUpdater> passed) {
+        builder.SetInsertPoint(exit);
+        SmallVector<Value *> arguments;
+        for (SSAUpdater &each : passed) arguments.push_back(each.GetValueInMiddleOfBlock(exit));
+        if (needsOwnBuffer()) bookkeeping(builder.CreateAlignedStore(ownBuffer, threadBuffer(), Align(1)));
+        for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
+        if (startsList) arguments.insert(arguments.begin() + 1, startList());
+        Value *result = builder.CreateCall(&resumed, arguments);
+        builder.CreateRet(original.getReturnType()->isVoidTy() ? nullptr : result);
+    }
+
     SmallVector<LoadInst *> divert(Function &resumed) {
         SmallVector<LoadInst *> tests;
         LLVMContext &context = original.getContext();
-        builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
-        if (DISubprogram *scope = original.getSubprogram())
-            builder.SetCurrentDebugLocation(DILocation::get(context, 0, 0, scope));
-        PHINode *chosen = builder.CreatePHI(builder.getInt32Ty(), points.size());
-        SmallVector<PHINode *> passed;
-        while (passed.size() < wordCount) passed.push_back(builder.CreatePHI(builder.getInt64Ty(), points.size()));
+        BasicBlock *exit = BasicBlock::Create(context, "", &original);
+        DISubprogram *scope = original.getSubprogram();
+        const DebugLoc nowhere = scope ? DILocation::get(context, 0, 0, scope) : nullptr;
         if (needsOwnBuffer()) {
             IRBuilder<> entry(&original.front().front());
             ownBuffer = bookkeeping(entry.CreateAlloca(ArrayType::get(builder.getInt8Ty(), bufferBytes)));
-            bookkeeping(builder.CreateAlignedStore(ownBuffer, threadBuffer(), Align(1)));
         }
-        for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
-        SmallVector<Value *> arguments = {chosen};
-        if (startsList) arguments.push_back(startList());
-        append_range(arguments, passed);
-        Value *result = builder.CreateCall(&resumed, arguments);
-        builder.CreateRet(original.getReturnType()->isVoidTy() ? nullptr : result);
+        std::vector<SSAUpdater> passed(1 + wordCount);
+        for (auto [at, each] : enumerate(passed)) each.Initialize(at ? builder.getInt64Ty() : builder.getInt32Ty(), "");
 
         for (auto [number, point] : enumerate(points)) {
-            Instruction *jump = point.first->getSinglePredecessor()->getTerminator();
-            builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
-            BasicBlock *leave = builder.GetInsertBlock();
-            for (auto [at, value] : enumerate(point.second))
-                store(value, bytesFor(ArrayRef(point.second).take_front(at)));
-            for (auto [at, word] : enumerate(passed)) {
-                Value *value = at < words[point.first].size() ? words[point.first][at] : PoisonValue::get(word->getType());
-                word->addIncoming(value->getType()->isPointerTy() ? builder.CreatePtrToInt(value, word->getType()) : builder.CreateZExt(value, word->getType()), leave);
+            builder.SetCurrentDebugLocation(nowhere);
+            BasicBlock *next = storing(point.second, exit), *leave = BasicBlock::Create(context, "", &original);
+            builder.SetInsertPoint(leave);
+            passed.front().AddAvailableValue(leave, builder.getInt32(number));
+            for (auto [at, word] : enumerate(drop_begin(passed))) {
+                Type *type = builder.getInt64Ty();
+                Value *value = at < words[point.first].size() ? words[point.first][at] : PoisonValue::get(type);
+                word.AddAvailableValue(leave, value->getType()->isPointerTy() ? builder.CreatePtrToInt(value, type) : builder.CreateZExt(value, type));
             }
-            builder.CreateBr(chosen->getParent());
-            chosen->addIncoming(builder.getInt32(number), leave);
+            builder.CreateBr(next);
 
+            Instruction *jump = point.first->getSinglePredecessor()->getTerminator();
             builder.SetInsertPoint(jump);
             tests.push_back(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), runtime.armed())));
             Value *isArmed = builder.CreateIsNotNull(tests.back());
             builder.CreateCondBr(isArmed, leave, point.first, MDBuilder(context).createUnlikelyBranchWeights());
             jump->eraseFromParent();
         }
+        builder.SetCurrentDebugLocation(nowhere);
+        callCopy(resumed, exit, passed);
         return tests;
     }
 
@@ -438,6 +470,8 @@ private:
     // The block that follows each point, with the values that are live there. The first few numbers and pointers are `words`.
     MapVector<BasicBlock *, SmallVector<Value *>> points;
     DenseMap<BasicBlock *, SmallVector<Value *>> words;
+    // The block that stores a value, by the block that it goes on to.
+    DenseMap<std::pair<BasicBlock *, Value *>, BasicBlock *> stores;
 };
 
 // Only a call that does no more than use its arguments is sure not to allocate, free or hear from another thread.
