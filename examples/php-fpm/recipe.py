@@ -14,7 +14,7 @@ PACKAGES = ["php8.2"]
 PROTECTED_TOOLS = ["autoconf", "bison", "libpcre2-dev", "pkg-config", "re2c"]
 PROTECTED_BUILD = """
 # A script may be ended at any moment, as by `request_terminate_timeout`, and the master replaces its worker.
-case $CC in *-fsanitize=*) ;; *) CC="$CC -fcordon-end-workers=now" ;; esac
+case $CC in clang*) ;; *) CC="$CC -fcordon-end-workers=now" ;; esac
 ./buildconf --force
 ./configure --disable-{all,cgi,cli,phpdbg,opcache-jit} --enable-fpm --enable-opcache --with-external-pcre CFLAGS=-O2
 make -j$JOBS
