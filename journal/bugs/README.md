@@ -19,6 +19,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-47 | [A listed arena that is saved whole loses its data](listed-arena-lacks-its-data.md) |
 | cc-49 | [`--gc-sections` dropped no function](unused-functions-stay-linked.md) |
 | cc-382 | [A waiting coroutine's stack array has no bounds for other code](array-of-a-waiting-coroutine.md) |
+| public-21 | [A short read after a shrunk block showed an earlier client's bytes](short-read-after-a-shrunk-block.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | clients-5, K25 | [Attacks that were stopped while the agent was down are lost if the server restarts](counts-end-with-their-server.md) |
 | clients-41 | [A burst of checks makes a host skip its samples](burst-skips-samples.md) |

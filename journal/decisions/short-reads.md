@@ -26,10 +26,21 @@ Refusing the signature alone would have left the leak with no remedy at all.
 
 - **Let a short read through even under a signature.** A signature that a long read has earned would then pass its own short variants, which are stopped today.
 - **Fill a detector's padding with other bytes than zero,** so that the scan becomes long and is signed. A legitimate request whose scan ends there by luck would be signed too.
-- **Clear the margin when `realloc` shrinks a block.** The C library leaves those bytes, and programs read them unawares. A tolerated read would change. So a block that shrinks can still show bytes that its owner never wrote, as it could before it shrank.
+- **Clear the margin when `realloc` shrinks a block.** The C library leaves those bytes, and programs read them unawares. A tolerated read would change. Such a block has [another remedy](#blocks-that-shrink).
 - **Apply the rule to harnesses.** A harness speaks for programs that have no margins, so its short read may leak, and its owner decides with `short_read_bytes`.
 
 At first only variables that hold an array had margins, since nothing scans a scalar. A tester showed that this missed unions, whose type in LLVM is their widest member, and a reply's header that is sent with too great a length. The first global of a section can still follow one that the C library or the runtime defines.
+
+## Blocks that shrink
+
+A server that reads into a large block and trims it is common, and public-21's toy [leaked again](../bugs/short-read-after-a-shrunk-block.md) once it did that. The bytes after such a block are of two kinds. Those that its owner wrote must stay, and the others must be zeros.
+
+| Option | Result |
+|---|---|
+| Clear the margin only where the C library would split the block (reasoned) | The C library still keeps up to 15 bytes there, so a read that works today could change |
+| Clear it only if the block ends in a terminator (reasoned) | So does nearly any array of small numbers |
+| Clear every slot when it is reused (reasoned) | It is exact, but every dormant server pays for each byte that it allocates |
+| **Clear a reused slot only if a block of that size has shrunk** | Built. It never changes a byte that the owner wrote, and costs other sizes one test. Blocks that are older than the first shrinking stay exposed |
 
 ## How far it takes K15
 
@@ -37,11 +48,10 @@ It closes the half of K15 that reads: a harmless read of up to 8 bytes can no lo
 
 ## What is left, looked at again
 
-Nothing was built for these three, and they stay open.
+Nothing was built for these two, and they stay open.
 
 | Gap | Idea | Why not |
 |---|---|---|
-| A short read after a shrunk block finds that block's old bytes | Clear only those that its owner never wrote | Only a detector with [`-fcordon-unwritten`](new-kinds-of-fault.md#unwritten-bytes) knows which they are, and a dormant server is where they would leak |
 | A harness's short read can be signed | Refuse it, as for a server | The program behind a harness has no margins, so the read may leak there |
 | A harmless short write can be signed (K15) | Let a signed write of up to 8 bytes end in the margin, and drop nobody | That spoils the zeros which end a later scan, and serves every attack that overruns by one byte |
 

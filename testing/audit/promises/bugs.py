@@ -17,6 +17,7 @@ ROWS_OF = {
     "cc-46": "S7",
     "cc-47": "",
     "cc-49": "",
+    "public-21": "",
     "checks-6": "S1",
     "checks-21": "B4 S3",
     "clients-5": "D79",

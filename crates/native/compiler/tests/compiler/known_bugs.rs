@@ -94,6 +94,16 @@ fn a_harmless_overrun_is_no_fault() {
 }
 
 #[test]
+#[should_panic(expected = "public-21: it finds an earlier owner's bytes")]
+fn a_short_read_after_the_first_shrunk_block_finds_zeros() {
+    expect_to_pass(
+        "first_shrunk_block",
+        Armed::Not,
+        "public-21: it finds an earlier owner's bytes",
+    );
+}
+
+#[test]
 #[should_panic(expected = "cc-5: the yield hides the overrun")]
 fn an_array_is_checked_after_a_yield_by_a_librarys_longjmp() {
     expect_to_be_stopped("unseen_yield", "the program's own yield hides the overrun");

@@ -130,6 +130,14 @@ PAIR(other_site_and_object) {
 
 PAIR(harmless_overrun) { poke(opaque(malloc(8)), is_triggered ? 8 : 7); }
 
+/* The control has shrunk another block of that size before. */
+PAIR(first_shrunk_block) {
+    if (!is_triggered) free(opaque(realloc(opaque(malloc(3000)), 2000)));
+    free(opaque(memset(malloc(3000), 's', 3000)));
+    const volatile char *block = opaque(realloc(opaque(malloc(3000)), 2000));
+    EXPECT(!block[2000]);
+}
+
 PAIR(half_a_pointer) {
     static _Alignas(256) char notes[2][16];
     struct {
