@@ -79,7 +79,7 @@ impl Engine {
         let Some(program) = build.and_then(|it| self.agent.programs.get(it.module.digest)) else {
             return;
         };
-        let Some(kept) = program.native().map(|it| it.kept()) else { return };
+        let Some(kept) = program.native().map(|it| it.kept_lately()) else { return };
         let is_member = chain.committee().has(me);
         let is_assigned = || {
             first_wave(chain, from, signature.build).contains(&me)

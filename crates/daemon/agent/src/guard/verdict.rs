@@ -134,8 +134,9 @@ impl Replay {
     }
 }
 
-/// Runs an input in a program, and returns the input and its outcome.
-pub(crate) type RunInput<'a> = &'a dyn Fn(&Arc<Program>) -> Result<(Bytes, Outcome), NotRun>;
+/// Runs an input in a program, and returns the input and its outcome. An error says why nothing may be run.
+pub(crate) type RunInput<'a> =
+    Result<&'a dyn Fn(&Arc<Program>) -> Result<(Bytes, Outcome), NotRun>, Reason>;
 
 /// Why an input has no outcome.
 #[derive(derive_more::From)]

@@ -130,7 +130,7 @@ impl Warming {
         state.failed.retain(|_, at| now < *at + SANDBOX_TRIAL_PAUSE_MAX);
         let loaded = Vec::from_iter(loaded.iter().filter_map(|it| Some((it, it.1.native()?))));
         let claims = Vec::from_iter(loaded.iter().map(|((module, _), sandbox)| Claim {
-            kept: sandbox.kept(),
+            kept: sandbox.kept_lately(),
             need: duties.needs.get(sandbox.bundle().name()).copied(),
             is_detected: duties.detected.contains(sandbox.bundle().name()),
             lot: u64::from_le_bytes(std::array::from_fn(|it| module.0[it])) ^ self.salt,

@@ -25,14 +25,17 @@ pub(crate) struct CheckOutcome {
 impl Agent {
     pub fn check(&self, service: &str, request: &Body, may_report: bool) -> CheckOutcome {
         let trips_nothing = Cell::new(false);
-        let checked = self.check_with(service, &|program| match request {
-            Body::Whole(request) => {
-                let outcome = self.guard.repeats.screen(program, request)?;
-                trips_nothing.set(outcome.bugs.is_empty());
-                Ok((request.clone(), outcome))
-            }
-            Body::Dropped { .. } => Err(NotRun::Skipped(Reason::TooLarge)),
-        });
+        let checked = self.check_with(
+            service,
+            Ok(&|program| match request {
+                Body::Whole(request) => {
+                    let outcome = self.guard.repeats.screen(program, request)?;
+                    trips_nothing.set(outcome.bugs.is_empty());
+                    Ok((request.clone(), outcome))
+                }
+                Body::Dropped { .. } => Err(NotRun::Skipped(Reason::TooLarge)),
+            }),
+        );
         let is_sampled =
             may_report && !trips_nothing.get() && rand::random_bool(self.config.detect);
         CheckOutcome { sample: is_sampled.then(|| request.clone()), ..checked }
@@ -45,7 +48,7 @@ impl Agent {
 
     /// Gives the verdict on a request that is not replayed, for this reason.
     pub fn skip(&self, service: &str, reason: Reason) -> CheckOutcome {
-        self.check_with(service, &|_| Err(NotRun::Skipped(reason)))
+        self.check_with(service, Err(reason))
     }
 
     /// Checks the input that `run` gives to the sandbox.

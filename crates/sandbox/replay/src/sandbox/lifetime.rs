@@ -126,16 +126,31 @@ impl Sandbox {
     }
 
     pub fn kept(&self) -> Kept {
-        let state = self.0.state();
+        self.note_kept(&self.0.state())
+    }
+
+    /// The same without waiting, and so perhaps as it last was. A replay that has a low priority can lose its core
+    /// for seconds while it holds the sandbox's lock.
+    pub fn kept_lately(&self) -> Kept {
+        self.0.state.try_lock().map_or_else(|_| *self.last_kept(), |state| self.note_kept(&state))
+    }
+
+    fn last_kept(&self) -> MutexGuard<'_, Kept> {
+        self.0.last_kept.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn note_kept(&self, state: &State) -> Kept {
         let level = state.keep.filter(|&it| it < Keep::Program || state.snapshot.is_some());
         let lacks_stock =
             state.snapshot.as_ref().is_some_and(|it| !it.for_search().stock.is_filled());
-        Kept {
+        let kept = Kept {
             level: if lacks_stock { level.min(Some(Keep::Fork)) } else { level },
             is_running: state.snapshot.is_some() || state.starter.is_some(),
             cost: state.cost,
             last_used: state.last_used,
-        }
+        };
+        *self.last_kept() = kept;
+        kept
     }
 
     /// Learns the program's [`Cost`] from an earlier start on this machine. Returns whether there was one.
@@ -280,5 +295,29 @@ fn lend_priority(starter: Pid) {
         if task != starter {
             set_group_niceness(task.as_raw_pid(), niceness);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::bundle::{Bundle, Contents};
+    use crate::site_table::SiteTable;
+
+    #[test]
+    fn what_was_last_kept_is_known_while_a_replay_holds_the_lock() {
+        let empty = Bundle {
+            manifest: postcard::from_bytes(&[0; 1024]).unwrap(),
+            sites: SiteTable(Bytes::new()),
+            benign: Bytes::new(),
+            contents: Contents::InMemory(Bytes::new()),
+        };
+        let sandbox = Sandbox::new(Arc::new(empty), "");
+        sandbox.keep(Keep::Nothing).unwrap();
+        assert_eq!(sandbox.kept_lately().level, Some(Keep::Nothing));
+        let _replay = sandbox.0.state();
+        assert_eq!(sandbox.kept_lately().level, Some(Keep::Nothing));
     }
 }

@@ -95,6 +95,7 @@ struct Shared {
     further: Vec<OnceLock<Sandbox>>,
     state: Mutex<State>,
     changed: Condvar,
+    last_kept: Mutex<Kept>,
 }
 
 struct State {
@@ -154,6 +155,7 @@ impl Sandbox {
             trials,
             state,
             changed,
+            last_kept: Mutex::default(),
         }))
     }
 
