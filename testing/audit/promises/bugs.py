@@ -156,6 +156,7 @@ ROWS_OF = {
     "undo-321": "S1",
     "verdict-370": "D2",
     "core-402": "D1",
+    "core-403": "D31 D84",
     "undo-421": "S1",
     "verdict-450": "S7",
     "verdict-451": "",
