@@ -1273,3 +1273,13 @@ A second reader, a model that wrote none of these changes, read the diffs and ra
 | `the_trials_do_not_grow_with_an_attack...` is now `a_request_goes_from_the_middle_of_a_long_attack`, with 3 KB where it had 40 and 160, and no limit on trials | **Looser, and changed after it failed.** The bound that it asserted was the cause of verdict-541, and is gone. Its checks of the evidence are the same. A new test has a secret among 12,000 needed bytes, and wants fewer trials than bytes |
 | `takes_both_halves` in `picky.c` refuses a second `A` | Stricter. Repeating no longer finds the silent request |
 | The case of verdict-530 is marked as fixed | The same checks. What is left of that bug has an expected failure in `searching.rs` |
+
+## The audit, before the final check of 0.4.0
+
+The tester made these three changes, each after a run had failed. No judge's rule changed.
+
+| Change | Reading |
+|---|---|
+| `other_clients_stay_private` looks for each request without its first letter. Its control had failed, since the search now replaces that letter in the attack | Stricter about other clients: it would have missed a request that stayed with only that letter replaced |
+| The plant for S6 goes in servers that cannot be detectors, as that for S1 does, if there are any such requests. It had landed on three possible detectors that did not yet owe the signature | The judge must find the same breach |
+| `upgraded` waits 8 s before it enrols its servers. That enrolment had fallen in the 3 s for which every host must be ready, and each rightly said `no_module` for a moment | Every status in that time is judged as before |

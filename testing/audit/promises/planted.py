@@ -120,7 +120,7 @@ def in_the_servers(h):
     entries = [entry | {"index": 10**6 + n, "bug": h.names[call["fault"]]} for n, call in enumerate(variants)]
     changes = {"asked": dropped, "log": {"reply": {"entries": entries}}}
     yield "S5", servers.revocations_lift, variants + h.of["log"][-1:], lambda event: changes[event["what"]]
-    yield "S6", servers.attacks_are_stopped, under_harm(again)[-3:], passed
+    yield "S6", servers.attacks_are_stopped, under_harm(armed)[-3:] or under_harm(again)[-3:], passed
     # S6 says nothing of a server that the run has itself paused.
     awake = [call for call in under_harm(served) if not servers.met(h, call["host"], call["sent"], call["at"], ["pause"])]
     yield "S6", servers.legitimate_is_served, awake[-3:], {"reply": None, "error": "TimeoutError"}

@@ -9,6 +9,7 @@ import inputs
 
 from promises.clients import MARK, OBSERVED, Clients
 from promises.harms import CRASHES, CROSSED, CUTS, LIES, UPKEEP, Harms
+from promises.judge.facts import CATCH_UP
 from promises.lab import WAN, LabFleet
 from promises.operators import COMMANDS, Operators
 from promises.servers.under_load import FewServers, Load
@@ -130,6 +131,8 @@ async def change_program(clients, operators, cordon):
     # Until now a guard could answer `unchecked`, but not `allow`.
     fleet.note("fault", harm="no_engine", disk="kept", hosts=hosts, began=began, in_force=began, ending=time.time())
     await clients.patched.learn_names(folder)
+    # The judge wants every host ready from 5 to 8 s after that, and enrolling the servers makes each say `no_module`.
+    await asyncio.sleep(CATCH_UP + 3)
 
 
 async def note_own_stalls(fleet):

@@ -127,8 +127,10 @@ async def other_clients_stay_private(t):
         await outbreak(t, users, detector, 0)
         stores = b"".join((t.fleet.work / f"{host}/data/store").read_bytes() for host in members)
         attack = tally.Request(tally.BEFORE, 0, 0, *tally.DETECTED)
-        t.expect("S11", str(attack).encode() in stores, "the search cannot see even the attack in the members' stores")
-        t.expect("S11", not any(str(it).encode() in stores for it in others), "a member has another client's request")
+        # No fault needs a request's first letter, so the detector replaces that.
+        seen = [it for it in [attack, *others] if str(it)[1:].encode() in stores]
+        t.expect("S11", attack in seen, "the search cannot see even the attack in the members' stores")
+        t.expect("S11", not set(seen) & set(others), "a member has another client's request")
     finally:
         await users.stop()
 
