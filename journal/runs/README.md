@@ -70,5 +70,6 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [Testing after 53bc130f](testing-after-53bc130f.md): what independent tests found, and their leads.
 - [Testing after 97854cde](testing-after-97854cde.md): the same, and the check of every promise at a48450c7.
 - [Testing after 0.3.0](testing-after-0.3.0.md): twelve finds in the new mechanisms and around them, a mixed fleet under faults, and three parts of the check of the promises.
+- [The final check of the promises](final-promise-check.md): each promise of 0.4.0, how it was checked, what broke, and what was not checked.
 - [Attacking the hard cases](attacking-the-hard-cases.md): two leaks, a hang and a server that refused everyone, all mended before a release.
 - [Testing the redesigns of 0.4.0](testing-the-redesigns.md): nine finds, five of them leaks, and what held of vouchers, streams, logins and the quiet level.

@@ -1283,3 +1283,13 @@ The tester made these three changes, each after a run had failed. No judge's rul
 | `other_clients_stay_private` looks for each request without its first letter. Its control had failed, since the search now replaces that letter in the attack | Stricter about other clients: it would have missed a request that stayed with only that letter replaced |
 | The plant for S6 goes in servers that cannot be detectors, as that for S1 does, if there are any such requests. It had landed on three possible detectors that did not yet owe the signature | The judge must find the same breach |
 | `upgraded` waits 8 s before it enrols its servers. That enrolment had fallen in the 3 s for which every host must be ready, and each rightly said `no_module` for a moment | Every status in that time is judged as before |
+
+## The tester's second reading, from 79901fd5 on
+
+The tester, a model that wrote none of these changes, read their diffs.
+
+| Change | Verdict |
+|---|---|
+| 79901fd5: the host tests' world asks the sender's log for a host's datacenter, if the genesis lacks that host | As strict. Every founder has the delay that it had, and a host that nobody knows still fails the test |
+| The test of a long attack has 3 KB, for 40 and 160, and no limit on trials | **Looser, and accepted,** since that limit caused a leak. Its checks for the secret are the same. No test now has a secret behind more than 12,000 needed bytes |
+| `picky.c` refuses a second `A`, and the case of verdict-530 is marked as fixed | Stricter, and the same checks. The new case of verdict-540 passes when nothing is signed, which is its fix, and its control shows that such a server can still get a signature |
