@@ -1,6 +1,30 @@
-# The changes in detail, up to commit f6e7cf17
+# The changes in detail, up to 0.3.0
 
-[The changelog](../../CHANGELOG.md) says what a user of 0.1.0 must know. This record has the full lists of features and fixes, and the changes before 0.1.0.
+[The changelog](../../CHANGELOG.md) says what a user must know to upgrade. This record has the full lists of features and fixes, and the changes before 0.1.0.
+
+## 0.3.0
+
+[The journal](../bugs/README.md) has each one.
+
+- Undoing an attack no longer repeats an answered request on changed data, cuts a request short, frees a library's memory or deadlocks.
+- A signature no longer crashes or hangs a server with TLS in a module, its own `malloc`, a seccomp filter or unloaded plug-ins.
+- Many legitimate requests are no longer signed, such as those of a program with its own `operator new`, or one that calls `sched_getcpu`.
+- `memcpy` to a local variable, `fread`, `snprintf` and `qsort` are checked properly. Servers on libevent or libuv, and new workers, are armed.
+- A replay that was paused, killed or unfinished is never taken for a clean one. A replayed daemon can change its user and its root.
+- A transcript keeps only the reads that its fault is shown to need, and most words that it does not need are replaced. Replayed TLS calls the handshake's callbacks.
+- A `realloc` that shrinks keeps its block in place, `--gc-sections` and `--wrap=read` work, and a large `main` is armed while it runs.
+- A detection is kept until it is settled on every enrolled build. Hosts with no sandbox or a failing disk take no seat.
+- Upgrades, rollbacks and imports keep signatures, revocations and observations. A build's libraries are part of its identity.
+- vsftpd gets signatures, as do attacks that follow passive FTP transfers. The sandbox has POSIX timers, symbolic links, System V memory, namespaces and `SO_RCVTIMEO`.
+- The holds of several threads no longer add up. A null buffer for a system call is no fault.
+- A repeated Ansible play waits for an agent that did not come back. `CordonPaused` does not fire only because no member is scraped.
+- In a fleet of up to 16 hosts for each seat, two hosts outside the committee keep each signature's evidence, so it outlives the members' disks.
+- A suspended host is not ready when it wakes. An agent that cannot start a thread goes on working.
+- An import follows a bug that a build renames, and covers builds that are enrolled while it runs. `allow` takes the name that `upgrade` printed.
+- The C library's calls are checked on another thread's stack array. An attack is undone after `scanf`, `memccpy`, `regexec` or `strerror_r`.
+- Evidence holds no random bytes that its fault does not need, such as other clients' tokens.
+- `cordon override --clear` works on a full disk.
+- Large exploits cross slow and lossy links, and hosts whose addresses have changed find each other.
 
 ## 0.2.0
 
@@ -48,6 +72,39 @@
 - Replacing dead members, or rotating, no longer seats the last f+1 running witnesses. The committee stays as it is, and `cordon status` says that rotation has stalled.
 - Hosts pass a new build on while they fetch it, so the members no longer send a copy to nearly every host. Liars who ask for the log cannot crowd out those requests.
 - A revocation now outlasts a power cut just after it that is followed by a restore of the host's data.
+
+### New, as released
+
+- **[Protection inside a real server](../../docs/servers.md),** with no harness and no proxy. Servers detect attacks by themselves, and `cordon service record` collects their benign samples. An entry of `allocators` can say `uninitialised = true`, for speed.
+- **[Rolling deploys](../../docs/servers.md#a-new-version).** A service's builds are enrolled side by side, and all enforce its signatures.
+- The status, metrics and dashboard show [any gap in protection](../../docs/monitoring.md#is-it-protected), and [each stopped attack has a record](../../docs/monitoring.md#stopped-attacks).
+- `cordon observe` can [observe one signature, or each new one](../../docs/operating.md#a-wrong-signature), on some hosts or all.
+- [An image for the agent, and a Kubernetes DaemonSet](../../docs/containers.md).
+- Hosts can join behind NAT, and find the fleet again when their address changes.
+- Later releases can be installed [a datacenter at a time](../../docs/formats.md#changing-the-wire). `cordon formats` lists the program's formats.
+- A member's load no longer grows with the fleet, and [fleets of 500,000 hosts](../../docs/benchmarks.md#simulated-hosts) restart sooner.
+- systemd restarts an agent that hangs, and the package has the notices of the linked crates.
+
+### Fixes, as released
+
+- No datagram has over 1,200 bytes. Behind a tunnel, long exploits were never confirmed, and joins failed.
+- Lying members delay the log less by showing their votes to only a few, and signatures less with padded exploits. What remains is committee-14 and outside-20 in [the known issues](../../docs/known-issues.md). The first leaders are now drawn by lot, so `leader` in the status names the first that goes by turn.
+- Overload slows confirmation far less, though it [can still stall](../../docs/known-issues.md#missed-deadlines). A host that is short of processor time answers detectors with 429 until its last bug is confirmed.
+- A few liars with thousands of real bugs no longer delay another host's signature.
+- A fleet of 4f+2 hosts goes on confirming when any f members fail, and no handover seats the last witnesses. An entry that was confirmed during a handover may have `reporters` that sit on the new committee.
+- A revocation outlasts a power cut, and `revoke`, `allow` and `override` follow an entry through upgrades.
+- A harness's crash that [unknown bytes](../../docs/signatures.md#faulting-reads) may cause is no longer signed. Nor is one that an empty file, in place of a missing one, avoids.
+- A read error under a roster of over 16 MB no longer kills the agent.
+- During an upgrade, a check waits up to 3 s for a build that its host is still loading, where it got 503.
+- A request whose path depends on several bytes outside an object gets no plain `allow`, even after its signature is revoked.
+- A server that reads from several clients before it runs their requests no longer drops the last for another's attack, unless that client's input took several reads or is one byte long. One whose sidecar and standby are both killed starts new ones. A request can be undone after it reads a file or writes to `/var/log/`. Compile the server again to get these.
+- `cordon revoke` finds a bug by an earlier name after the bug was allowed and detected again.
+- An agent starts with less work. Once you compile again, 10,000 armed signatures take 1 MB in each sandbox.
+- `cordon upgrade` and `cordon import` hand in at most 100 exploits a second, so that an outbreak does not wait behind them.
+- A later detection restores evidence that every host has lost. A liar's copy no longer replaces evidence of 0.1.0.
+- `cordon import` no longer asks for the drill's service.
+- Once you compile again, a signature blocks neither an array that counts from 1 nor `a[b - a]` with a distance that was not stored, and stops a far index in `helper(&array[n])`. `cordon service record` also collects jumps between objects, which is slower.
+- A file of an unknown format is refused by name, where it was taken for damage.
 
 ## 0.1.0
 
