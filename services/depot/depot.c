@@ -174,6 +174,7 @@ int main(int count, char **arguments) {
     struct sockaddr_in address = {AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}, {0}};
     socklen_t length = sizeof address;
     int listener = socket(AF_INET, SOCK_STREAM, 0), events = epoll_create1(0);
+    setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
     if (listener < 0 || bind(listener, (struct sockaddr *)&address, length) != 0 || listen(listener, 128) != 0) {
         return perror("depot"), 1;
     }
