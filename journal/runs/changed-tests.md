@@ -1284,6 +1284,8 @@ The tester made these three changes, each after a run had failed. No judge's rul
 | The plant for S6 goes in servers that cannot be detectors, as that for S1 does, if there are any such requests. It had landed on three possible detectors that did not yet owe the signature | The judge must find the same breach |
 | `upgraded` waits 8 s before it enrols its servers. That enrolment had fallen in the 3 s for which every host must be ready, and each rightly said `no_module` for a moment | Every status in that time is judged as before |
 
+A second reader, a model that wrote none of these changes, read the diff and the judges, and ran nothing. The first is stricter, and the second changes only where a breach is planted. The third is a little gentler: no enrolment now falls within 8 s of the upgrade. That is sound, since the manual says that a host is not ready while it loads a new build.
+
 ## The tester's second reading, from 79901fd5 on
 
 The tester, a model that wrote none of these changes, read their diffs.
