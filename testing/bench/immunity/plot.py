@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Draws docs/immunity.svg from results.csv, and prints the same figures as the README's table.
+"""Draws docs/immunity.svg from results.csv, and prints its figures.
 
-Each row of results.csv is one scenario at 40,000 hosts, from docs/benchmarks.md. Where a scenario was run several times,
+Each row of results.csv is one scenario at 40,000 hosts, from journal/runs/benchmark-history.md. Where a scenario was run several times,
 each cell holds the worst value of any run. An empty cell was not recorded. Needs matplotlib 3.7 or later.
 """
 import csv, pathlib
