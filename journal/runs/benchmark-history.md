@@ -231,7 +231,7 @@ took a view change, and there were 55 committees.
 
 ## Against a worm
 
-![Hosts infected over time](../../docs/worm.svg)
+![Hosts infected over time](worm.svg)
 
 `testing/scenarios/worms/` at 40,000 hosts, on earlier code, one run each; `testing/bench/worm/plot.py` draws it. Immunity took 458 to 724 ms.
 
@@ -375,7 +375,7 @@ They do not do the same work:
 
 ## From 500 hosts to a million
 
-![Time, packets and CPU per host against the number of hosts](../../docs/scale.svg)
+![Time, packets and CPU per host against the number of hosts](scale.svg)
 
 `testing/bench/scale/plot.py` draws this from `testing/bench/scale/results.csv`.
 

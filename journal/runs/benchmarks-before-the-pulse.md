@@ -137,7 +137,7 @@ Several of its runs at that size [broke a deadline](benchmark-history.md#the-run
 
 **These figures are from the first version.**
 
-![Time, packets and CPU per host against the number of hosts](../../docs/scale.svg)
+![Time, packets and CPU per host against the number of hosts](scale.svg)
 
 - **Machines:** one virtual machine of 32 EPYC cores that ran nothing else. The last row used 24 machines of 8 cores.
 - **Fleet:** 80 ms between the farthest datacenters. A run has 14 outbreaks, or 7 in the last row.
@@ -231,7 +231,7 @@ The first two rows are **from the first version**.
 
 **These figures are from the first version**, in which immunity took 458 to 724 ms in these runs.
 
-![Hosts infected over time](../../docs/worm.svg)
+![Hosts infected over time](worm.svg)
 
 - **Machines:** 24 virtual machines of 8 EPYC cores, with 40,000 hosts.
 - **Command:** `cordon lab run` on each scenario in `testing/scenarios/worms/`, once. `testing/bench/worm/plot.py` draws the chart.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/immunity.svg from results.csv, and prints its figures.
+"""Draws journal/runs/immunity.svg from results.csv, and prints its figures.
 
 Each row of results.csv is one scenario at 40,000 hosts, from journal/runs/benchmark-history.md. Where a scenario was run several times,
 each cell holds the worst value of any run. An empty cell was not recorded. Needs matplotlib 3.7 or later.
@@ -55,7 +55,7 @@ for panel, columns in zip(panels, PANELS):
 panels[0].set_yticks(range(len(rows)), [row["faults"] for row in rows])
 panels[0].invert_yaxis()
 figure.supxlabel("Time from the first detection, at 40,000 hosts. A bar is the slowest outbreak, and a dark tick is the median.", size=9)
-figure.savefig(HERE.parents[2] / "docs/immunity.svg", metadata={"Date": None})
+figure.savefig(HERE.parents[2] / "journal/runs/immunity.svg", metadata={"Date": None})
 
 print("| Faults | Outbreaks | Confirmed: worst | Last healthy host: median | Last healthy host: worst |\n|---|---|---|---|---|")
 for row in rows:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/scale.svg from results.csv. Needs matplotlib 3.7 or later.
+"""Draws journal/runs/scale.svg from results.csv. Needs matplotlib 3.7 or later.
 
 Each series is a line, dashed if its name starts with "simulated". Empty cells are left out.
 """
@@ -36,4 +36,4 @@ for panel, (column, title) in zip(panels, PANELS.items()):
     panel.grid(alpha=0.25)
 panels[0].set(ylim=(5, 1500), yscale="log", yticks=[10, 100, 1000], yticklabels=["10", "100", "1,000"])
 figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=2, frameon=False)
-figure.savefig(sys.argv[1] if sys.argv[1:] else HERE.parents[2] / "docs/scale.svg", metadata={"Date": None})
+figure.savefig(sys.argv[1] if sys.argv[1:] else HERE.parents[2] / "journal/runs/scale.svg", metadata={"Date": None})

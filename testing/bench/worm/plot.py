@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/worm.svg from infected.csv. Needs matplotlib (Debian: python3-matplotlib).
+"""Draws journal/runs/worm.svg from infected.csv. Needs matplotlib (Debian: python3-matplotlib).
 
 Given the folders of runs of testing/scenarios/worms/, it first makes infected.csv from their histories.
 """
@@ -64,4 +64,4 @@ for panel, (title, labels) in zip(panels, PANELS.items()):
     panel.grid(alpha=0.25)
     panel.legend(frameon=False, loc="upper left" if panel is panels[0] else "lower right")
 panels[0].set_ylabel("hosts infected, of 40,000")
-figure.savefig(HERE.parents[2] / "docs/worm.svg", metadata={"Date": None})
+figure.savefig(HERE.parents[2] / "journal/runs/worm.svg", metadata={"Date": None})
