@@ -11,6 +11,7 @@
 #include "checks.h"
 
 __thread const char *cordon_misused, *cordon_emptied, *cordon_released;
+__thread bool cordon_skips_function;
 
 /* A coroutine's stack may be a heap block. */
 static inline bool is_running_stack(struct slot slot) {
@@ -115,7 +116,7 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     const bool is_intact = is_held && (write || is_harmless_read(site, address, bytes));
     cordon_released = kind == CORDON_FREED && site == releasing_site ? object->start : NULL;
     /* The pass may have mistaken an unlock for a release. So one is skipped only if it could not run. */
-    const bool skips = cordon_released && !is_intact;
+    const bool skips = cordon_skips_function = cordon_released && !is_intact;
     cordon_misused = skips ? NULL : object->start;
     cordon_emptied = site->flags & CORDON_SITE_EMPTIES ? address : NULL;
     if (cordon_raise(fault, is_intact || skips) && skips) skipped_site = site;

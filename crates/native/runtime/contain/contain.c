@@ -3,7 +3,7 @@
  * 1. Rewind to where the running handler read from its client, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
  *    answered, redo.c may run them again. If the work may be another client's, it finds the one to drop.
- *    Or end a worker that has one client, if its owner has asked for that.
+ *    Or abandon the hook's work with nothing undone, or end a worker that has one client, if the owner has asked for that.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. That excludes a read
  *    whose bytes the program could pass on.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
@@ -31,6 +31,8 @@ enum { WORKER_ENDED_STATUS = 86, ENLARGEMENT_BYTES_MIN = 1024, ENLARGEMENT_BYTES
 struct attempt {
     struct attempt *outer;
     int locks_held;
+    /* Locks that dormant code takes are not counted, so work that began there is abandoned only as a late resort. */
+    bool began_armed, may_stop;
     struct registers registers;
 };
 
@@ -236,6 +238,7 @@ static void contain(const struct cordon_fault *fault, bool intact) {
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
     try_failing_read(fault);
+    if (undo->attempt && undo->attempt->may_stop) try_abandoning_attempt(fault);
     cordon_try_ending_worker(fault);
     if (intact && cordon_cut_dangling(fault)) return let_pass(fault);
     try_enlarging_object(fault);
@@ -270,6 +273,7 @@ static void contain_abort(const struct cordon_fault *fault) {
 
 bool cordon_on_fault(const struct cordon_fault *fault, bool intact) {
     released_block = __atomic_exchange_n(&cordon_released, NULL, __ATOMIC_RELAXED);
+    if (__atomic_exchange_n(&cordon_skips_function, false, __ATOMIC_RELAXED) && cordon_may_owe_unlock()) intact = false;
     if (cordon_is_skipped(fault)) return true;
     if (fault->kind == CORDON_WILD) suspect_refusal(fault);
     const enum cordon_decision decision = cordon_judge(fault);
@@ -296,7 +300,7 @@ static bool is_covered(void) {
 __attribute__((section("cordon_clones"), noinline)) void cordon_attempt(void (*work)(void *),
                                                                         bool (*recover)(void *, bool), void *argument) {
     struct undo *undo = &cordon_undo;
-    struct attempt attempt = {.outer = undo->attempt, .locks_held = cordon_holdings()->count};
+    struct attempt attempt = {.outer = undo->attempt, .locks_held = cordon_holdings()->count, .began_armed = cordon_contain_enabled};
     bool abandoned = cordon_save_registers(&attempt.registers);
     if (abandoned || (!is_covered() && cordon_checkpoint(AT_ATTEMPT, THIS_FRAME) != FIRST_TIME)) {
         struct cordon_fault fault = recovering;
@@ -315,4 +319,11 @@ __attribute__((section("cordon_clones"), noinline)) void cordon_attempt(void (*w
     if (!undo->attempt) cordon_end_request();
     if ((uintptr_t)&THIS_FRAME->return_address >= ~cordon_undo_log.inverted_top) cordon_undo_leave(THIS_FRAME);
     __asm__ volatile(""); /* A tail call would give up the frame too early. */
+}
+
+void cordon_may_stop(bool may_stop) {
+    struct attempt *attempt = cordon_undo.attempt;
+    if (!attempt) return;
+    cordon_undo_save(&attempt->may_stop, sizeof attempt->may_stop);
+    attempt->may_stop = may_stop && attempt->began_armed;
 }

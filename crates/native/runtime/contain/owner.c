@@ -63,6 +63,7 @@ void cordon_note_closing(int descriptor) {
 
 void cordon_note_any_wait(void) {
     cordon_check_new_work(false);
+    cordon_note_locks_at_wait();
     cordon_owner.has_waited = true;
     cordon_serving.runs_on = false;
 }
@@ -166,19 +167,20 @@ void cordon_note_wait(const void *queue) {
 WRAPPER int sem_wait(sem_t *semaphore) {
     cordon_note_wait(semaphore);
     cordon_levels_leave();
-    return NEXT(sem_wait)(semaphore);
+    return cordon_note_taken(semaphore, NEXT(sem_wait)(semaphore));
 }
 
 WRAPPER int sem_timedwait(sem_t *semaphore, const struct timespec *until) {
     cordon_note_wait(semaphore);
     cordon_levels_leave();
-    return NEXT(sem_timedwait)(semaphore, until);
+    return cordon_note_taken(semaphore, NEXT(sem_timedwait)(semaphore, until));
 }
 
 /* A semaphore is a lock if the thread posts it again with no input in between. */
 WRAPPER int sem_post(sem_t *semaphore) {
     for (unsigned index = 0; !has_owner() && index < QUEUES_MAX; index++)
         if (cordon_owner.queues[index] == semaphore) cordon_owner.queues[index] = NULL;
+    cordon_note_given_back(semaphore);
     return NEXT(sem_post)(semaphore);
 }
 

@@ -211,6 +211,14 @@ void cordon_terminate_worker(void);
 /* The program has just chosen what SIGTERM does. */
 void cordon_note_termination_handler(bool is_function);
 
+/* ---- held_locks.c */
+
+bool cordon_may_owe_unlock(void);
+void cordon_note_locks_at_wait(void);
+/* These are for semaphores and spin locks. The first returns `result`, which is that of the call that tried to take one. */
+int cordon_note_taken(const volatile void *lock, int result);
+void cordon_note_given_back(const volatile void *lock);
+
 /* ---- mappings.c */
 
 bool cordon_has_shared_memory(void);

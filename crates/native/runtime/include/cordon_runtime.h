@@ -51,6 +51,8 @@ extern __thread const char *cordon_misused;
 extern __thread const char *cordon_emptied;
 /* The freed block whose second release is being raised. contain/ clears it. */
 extern __thread const char *cordon_released;
+/* Whether that release is a function of the program's, which will be skipped if the fault is let pass. contain/ clears it. */
+extern __thread bool cordon_skips_function;
 /* Whether the fault that is being raised is an access through a null pointer that the processor has yet to meet.
  * contain/ clears it. */
 extern __thread bool cordon_is_null_access;
@@ -197,6 +199,9 @@ bool cordon_continues_attack(const struct cordon_fault *fault);
  * and no destructor has run. `recover` drops the request's client and returns true, or returns false to end
  * the process. Attempts may be nested. No exception or `longjmp` may leave `work`. */
 void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), void *argument);
+/* Says whether the innermost attempt's work may stop at any point from here on, with nothing undone. If so, a fault that cannot
+ * be undone goes to `recover`, and its request does not run on. Each attempt starts with false. */
+void cordon_may_stop(bool may_stop);
 
 /* ---- record/ */
 

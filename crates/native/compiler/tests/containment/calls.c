@@ -208,6 +208,48 @@ SCENE(the_hook_recovers_after_a_timed_lock) {
     EXPECT(total == 1);
 }
 
+static void overrun_block(void) { fill(malloc(8), 60); }
+static void write_to_freed_block(void) {
+    char *volatile block = malloc(8);
+    free(block), *block = 1;
+}
+
+static void (*volatile bug)(void);
+static volatile bool has_run_on;
+static void work_that_may_stop(void *until) {
+    cordon_may_stop(true), commit();
+    if (until) cordon_may_stop(false);
+    bug(), has_run_on = true;
+}
+
+SCENE(work_that_may_stop_does_not_run_on) {
+    void (*const bugs[])(void) = {overrun, overrun_block, write_to_freed_block};
+    for (int at = 0; at < 3; at++) {
+        bug = bugs[at], has_run_on = false;
+        cordon_attempt(work_that_may_stop, recover, NULL);
+        EXPECT(total == at + 1 && !has_run_on);
+        cordon_attempt(work_that_may_stop, recover, "withdrawn");
+        EXPECT(total == at + 1 && has_run_on);
+    }
+}
+
+static void work_under_lock(void *mutex) {
+    cordon_may_stop(true), pthread_mutex_lock(mutex), commit(), overrun(), pthread_mutex_unlock(mutex);
+}
+
+SCENE(work_that_may_stop_is_not_left_under_a_lock) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    cordon_attempt(work_under_lock, recover, &mutex);
+    EXPECT(!total && !pthread_mutex_trylock(&mutex));
+}
+
+static void work_that_is_undone(void *unused) { cordon_may_stop(true), has_run_on = true, overrun(); }
+
+SCENE(work_that_may_stop_is_still_undone_if_it_can_be) {
+    cordon_attempt(work_that_is_undone, recover, NULL);
+    EXPECT(total == 1 && !has_run_on);
+}
+
 SCENE(printing_to_a_dropped_client_only_fails) {
     int own = client("attack"), copy = dup(own);
     signal(SIGPIPE, SIG_DFL);

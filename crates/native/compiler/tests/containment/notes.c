@@ -1,5 +1,6 @@
 /* A server that answers "show" with a freed block, after a write that cannot be undone. It takes datagrams if its
  * argument names a call to answer with. Otherwise another thread makes each reply. */
+#include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <string.h>
@@ -113,19 +114,47 @@ __attribute__((noinline)) void destroy_in_turn(struct account *held, long *resul
 __attribute__((noinline)) void lock_release(char *lock) { releases += lock != NULL; }
 __attribute__((noinline)) void destroy_locked(struct account *held, long *result) { lock_release(held->note), free(held); }
 
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_rwlock_t shared_lock = PTHREAD_RWLOCK_INITIALIZER;
+static pthread_spinlock_t spin_lock;
+/* The letter after the way's digit names a lock. The caller takes it, and the account's callback gives it back. */
+static char lock_kind;
+
+static void take_lock(void) {
+    if (lock_kind == 'm') pthread_mutex_lock(&mutex);
+    if (lock_kind == 'w') pthread_rwlock_wrlock(&shared_lock);
+    if (lock_kind == 'p') pthread_spin_lock(&spin_lock);
+    if (lock_kind == 't') sem_wait(&turns);
+}
+
+static int unlock(char *unused) {
+    if (lock_kind == 'm') return pthread_mutex_unlock(&mutex);
+    if (lock_kind == 'w') return pthread_rwlock_unlock(&shared_lock);
+    return lock_kind == 'p' ? pthread_spin_unlock(&spin_lock) : lock_kind == 't' ? sem_post(&turns) : 0;
+}
+
+__attribute__((noinline)) void drop_and_call(struct account *held, long *result) {
+    if (--held->references) return;
+    held->greet(held->name), note_free(held->note), free(held);
+}
+
 __attribute__((noinline)) static struct account *new_account(void) { return account = malloc(sizeof *account); }
 
 /* Unless the request says "soon", the block has left every quarantine by its second release. The reply says how many took effect. */
 __attribute__((noinline)) static int release_twice(const char *way, char *reply) {
     void (*const ways[])(struct account *, long *) = {drop,         let_go,          destroy_account, run_job,       freeze,
-                                                        release_into, destroy_in_turn, destroy_locked,  drop_elsewhere};
+                                                        release_into, destroy_in_turn, destroy_locked,  drop_elsewhere, drop_and_call};
     static struct account *others[70000];
     struct account *volatile held = new_account();
     size_t count = 0;
     while (!strstr(way, "soon") && count < sizeof others / sizeof *others) others[count++] = new_account();
-    *held = (struct account){.references = 1, .pin = 1, .note = strdup("note"), .greet = greet};
-    releases = sem_init(&turns, 0, 0);
+    *held = (struct account){.references = 1, .pin = 1, .note = strdup("note"), .greet = *way == '9' ? unlock : greet};
+    releases = sem_init(&turns, 0, 1) + pthread_spin_init(&spin_lock, 0);
+    /* The lock after a dash is held only for the first release, and the one after a plus all along, as an event loop's is. */
+    lock_kind = way[way[1] == '-' ? 2 : 1];
+    if (way[1] == '+') pthread_mutex_lock(&mutex), poll(NULL, 0, 0);
     for (long turn = 0, result; turn < 2; turn++) {
+        if (!turn || way[1] != '-') take_lock();
         ways[*way - '0'](held, &result);
         for (size_t at = 0; !turn && at < count; at++) free(others[at]);
         save();
