@@ -196,6 +196,16 @@ void cordon_annex_watch(struct slot slot) {
     }
 }
 
+void cordon_annex_adopt(struct slot slot, const char *address, uint32_t origin) {
+    struct piece *piece = cordon_annex_find(slot, address);
+    if (!piece || allocation_at(slot, address).state != BLOCK_HELD) return;
+    if (!(*origin_roles(origin) & NAMED_FOR_FREED) || *origin_roles(piece->origin) & NAMED_FOR_FREED) return;
+    cordon_undo_save(&piece->origin, sizeof piece->origin);
+    piece->origin = origin;
+    if (is_live(slot_state(slot))) watch((struct annex *)slot_start(slot), piece);
+    else cordon_shadow_mark(slot_start(slot), block_bytes(slot));
+}
+
 uint64_t cordon_annex_named_key(struct slot slot) {
     struct annex *annex = annex_in(slot);
     for (size_t left = annex ? annex->count : 0; left--;) {

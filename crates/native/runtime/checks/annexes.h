@@ -37,6 +37,8 @@ void cordon_annex_release(struct slot parent);
 struct piece *cordon_annex_find(struct slot slot, const char *address);
 /* Marks the surroundings of the pieces that have become watched. */
 void cordon_annex_watch(struct slot slot);
+/* If the piece at `address` has been freed and no signature names its origin, gives it this named one. */
+void cordon_annex_adopt(struct slot slot, const char *address, uint32_t origin);
 /* The key of any of its pieces whose origin an overrun names, or 0. */
 uint64_t cordon_annex_named_key(struct slot slot);
 static inline void cordon_annex_prefetch(struct slot slot) {

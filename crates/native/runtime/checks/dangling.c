@@ -55,17 +55,17 @@ static uint64_t heirs_sites[HEIRS_MAX];
 static unsigned heir_count;
 
 uint64_t cordon_site_of_use(const struct cordon_site *site, const char *block) {
-    const unsigned heir = in_heap(block) ? (slot_origin(slot_at(block)) >> CORDON_ORIGIN_SHIFT) - FIRST_HEIR : HEIRS_MAX;
+    const unsigned heir = in_heap(block) ? (allocation_at(slot_at(block), block).origin >> CORDON_ORIGIN_SHIFT) - FIRST_HEIR : HEIRS_MAX;
     return heir < HEIRS_MAX && roles_of(heirs_sites[heir]) & SITE_OF_FREED ? heirs_sites[heir] : site->key;
 }
 
-/* Returns an origin whose blocks the fault's signature covers, or else the block's own. A detector stops or reports every use. */
-static uint32_t covered_origin(const struct cordon_fault *fault, struct slot slot) {
-    if (!(roles_of(fault->site) & SITE_OF_FREED) || cordon_mode & WATCHES_EVERYTHING) return slot_origin(slot);
+/* Returns an origin whose blocks the fault's signature covers, or else the block's own. */
+static uint32_t covered_origin(const struct cordon_fault *fault, uint32_t own) {
+    if (!(roles_of(fault->site) & SITE_OF_FREED)) return own;
     unsigned heir = 0;
     while (heir < HEIRS_MAX && (heirs_sites[heir] != fault->site || cordon_origin_keys[FIRST_HEIR + heir] != fault->object)) heir++;
     if (heir == HEIRS_MAX) {
-        if (heir_count >= HEIRS_MAX || (heir = __atomic_fetch_add(&heir_count, 1, __ATOMIC_RELAXED)) >= HEIRS_MAX) return slot_origin(slot);
+        if (heir_count >= HEIRS_MAX || (heir = __atomic_fetch_add(&heir_count, 1, __ATOMIC_RELAXED)) >= HEIRS_MAX) return own;
         cordon_origin_keys[FIRST_HEIR + heir] = fault->object;
         cordon_origin_roles[FIRST_HEIR + heir] = NAMED_FOR_FREED;
         __atomic_store_n(&heirs_sites[heir], fault->site, __ATOMIC_RELEASE);
@@ -100,10 +100,23 @@ static bool adopt(struct slot target, uint32_t origin) {
     return true;
 }
 
+static void adopt_at(const char *address, uint32_t origin) {
+    const struct slot slot = in_heap(address) ? slot_at(address) : (struct slot){NULL, 0};
+    if (slot.index) is_annex(slot) ? cordon_annex_adopt(slot, address, origin) : (void)adopt(slot, origin);
+}
+
+/* A pool's block has no note, so its pointers get no stand-ins. Most lead to blocks that the pool freed with it. */
+static void adopt_piece(struct allocation piece, uint32_t origin) {
+    adopt_at(piece.start, origin);
+    for (size_t at = 0; at < smaller(piece.bytes / sizeof(char *), WORDS_MAX); at++) adopt_at(((char **)piece.start)[at], origin);
+}
+
 bool cordon_cut_dangling(const struct cordon_fault *fault) {
-    if (!cordon_misused || is_annex(slot_at(cordon_misused))) return true;
+    if (!cordon_misused) return true;
     struct slot slot = slot_at(cordon_misused);
-    const uint32_t origin = covered_origin(fault, slot);
+    const struct allocation misused = allocation_at(slot, cordon_misused);
+    const uint32_t origin = covered_origin(fault, misused.origin);
+    if (is_annex(slot)) return adopt_piece(misused, origin), true;
     adopt(slot, origin);
     struct note none = {.quarantined_bytes = cordon_quarantined_bytes}, *note = note_of(slot);
     if (!note || note->seal != seal_of(note)) note = &none;

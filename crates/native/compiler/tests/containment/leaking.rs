@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use cordon_compiler::Language;
 
-use crate::rig::{How, Server, build};
+use crate::rig::{How, Server, build, build_in};
 
 static NOTES: LazyLock<PathBuf> =
     LazyLock::new(|| build("notes", Language::C, &["notes.c", "allocator.c", "-O2"]));
@@ -111,6 +111,17 @@ fn a_signature_that_names_only_the_site_covers_the_block_and_all_that_it_leads_t
     assert_eq!(server.connect().ask("late"), "one site");
     assert_eq!(server.attack("late note").0, "");
     assert_eq!(server.exit_code(), Some(86));
+}
+
+#[test]
+fn such_a_signature_covers_as_much_on_a_detector_and_in_a_pool() {
+    let program = build_in("pooled", "headers", Language::C, &["headers.c", "-O2"]);
+    for role in ["detector", "ordinary"] {
+        let server = Server::start(&program, &[]);
+        assert_eq!(server.connect().ask("late"), "oo");
+        server.connect().ask(role);
+        assert_eq!(server.connect().ask("late"), "ss", "{role}");
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use cordon_compiler::Language;
 use cordon_native::Transcript;
 
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment");
 /// Only a test that has failed waits this long.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -40,16 +41,27 @@ pub enum How {
 }
 
 pub fn compile(language: Language, arguments: &[&str]) {
-    let folder = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
-    let arguments = [arguments, &["-D_GNU_SOURCE=1", "-I../../../runtime/include"]].concat();
-    let status = cordon_compiler::command(language, folder, &arguments).unwrap().status();
+    compile_in(".", language, arguments);
+}
+
+fn compile_in(folder: &str, language: Language, arguments: &[&str]) {
+    let include = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/../runtime/include");
+    let arguments = [arguments, &["-D_GNU_SOURCE=1", include]].concat();
+    let folder = Path::new(SOURCES).join(folder);
+    let status = cordon_compiler::command(language, &folder, &arguments).unwrap().status();
     assert!(status.unwrap().success());
 }
 
 pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
+    build_in(".", name, language, arguments)
+}
+
+/// The same in a folder below this file's, which may have a `service.toml`.
+pub fn build_in(folder: &str, name: &str, language: Language, arguments: &[&str]) -> PathBuf {
     let program = format!("{}/containment-{name}", env!("CARGO_TARGET_TMPDIR"));
     let rig = "-Wl,--defsym=cordon_judge=rig_judge,--defsym=cordon_note_containment=rig_contained";
-    compile(language, &[arguments, &["rig.c", rig, "-o", &program]].concat());
+    let source = format!("{SOURCES}/rig.c");
+    compile_in(folder, language, &[arguments, &[&source, rig, "-o", &program]].concat());
     program.into()
 }
 
@@ -57,7 +69,7 @@ pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
 pub fn build_plain(name: &str) -> PathBuf {
     let program = format!("{}/containment-{name}.plain", env!("CARGO_TARGET_TMPDIR"));
     let mut cc = Command::new("cc");
-    cc.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
+    cc.current_dir(SOURCES);
     cc.args([&format!("{name}.c"), "-w", "-DPLAIN", "-D_GNU_SOURCE", "-I../../../runtime/include"]);
     assert!(cc.args(["-o", &program]).status().unwrap().success());
     program.into()
