@@ -235,7 +235,10 @@ public:
             checker.runtime.call(builder, "cordon_check_argument", {site(), pointer, base});
         }
         values.insert(values.begin(), site());
-        emit(builder, "cordon_check_" + check, builder.getVoidTy());
+        if (check != "memcpy") return void(emit(builder, "cordon_check_" + check, builder.getVoidTy()));
+        call.setArgOperand(1, emit(builder, "cordon_check_memcpy", builder.getPtrTy()));
+        // The new source may be the destination.
+        call.removeParamAttr(1, Attribute::Alignment);
     }
 
     Constant *site() { return record ? record : record = checker.siteOf(call); }

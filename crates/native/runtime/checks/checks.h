@@ -535,6 +535,12 @@ uint64_t cordon_site_of_library_call(const char *code);
 void cordon_forget_calls(void);
 void cordon_forget_library_call(void);
 
+/* ---- blank_copies.c */
+
+/* The object of the latest overrun by a read that went ahead undecided. Whoever asks must first clear its start. */
+extern __thread struct object cordon_undecided_source;
+void cordon_copy_own_bytes(char *to, const char *from, size_t bytes, const struct object *source);
+
 /* ---- depth.c */
 
 void cordon_depth_start(void);

@@ -76,7 +76,9 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
     if (blame == BLAME_OWN) fault.sides = (after ? CORDON_AFTER : 0) | (before ? CORDON_BEFORE : 0);
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_misused = address >= object->start && extent <= CORDON_ROOM_BYTES ? object->start : NULL;
+    cordon_is_undecided = false;
     cordon_raise(fault, false);
+    if (cordon_is_undecided && !write) cordon_undecided_source = *object;
     cordon_misused = NULL;
     if (cordon_harness && !write && !far) cordon_guess_bytes(address, bytes);
 }

@@ -31,20 +31,28 @@ static inline void check_destination(const struct cordon_site *site, const char 
     if (UNLIKELY(distance < bytes) && fits(to, bytes) && fits(from, bytes)) check_overlap(site, to, bytes, from, bytes);
 }
 
-FLAT void cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
-                              const char *to_base, const char *from_base) {
-    if (UNLIKELY(!is_clear(site, from, bytes))) {
-        const bool had_read_outside = cordon_guess.is_needed;
-        cordon_check_read(site, from, bytes, from_base);
-        /* Where a copy writes does not depend on the bytes that it reads. */
-        if (cordon_guess.is_needed && !had_read_outside) {
-            cordon_guess.is_needed = false;
-            check_destination(site, to, from, bytes, to_base);
-            cordon_guess.is_needed = true;
-            return;
-        }
-    }
+static __attribute__((noinline)) const char *check_doubtful_copy(const struct cordon_site *site, char *to, const char *from, size_t bytes,
+                                                                 const char *to_base, const char *from_base) {
+    const bool had_read_outside = cordon_guess.is_needed;
+    cordon_undecided_source.start = NULL;
+    cordon_check_read(site, from, bytes, from_base);
+    const struct object source = cordon_undecided_source;
+    /* Where a copy writes does not depend on the bytes that it reads. */
+    const bool is_first_outside = cordon_guess.is_needed && !had_read_outside;
+    if (is_first_outside) cordon_guess.is_needed = false;
     check_destination(site, to, from, bytes, to_base);
+    if (is_first_outside) cordon_guess.is_needed = true;
+    if (LIKELY(!source.start)) return from;
+    cordon_copy_own_bytes(to, from, bytes, &source);
+    return to;
+}
+
+/* Returns the source that the call is to have. That is `to` if the copy has been made here. */
+FLAT const char *cordon_check_memcpy(const struct cordon_site *site, char *to, const char *from, size_t bytes,
+                                     const char *to_base, const char *from_base) {
+    if (UNLIKELY(!is_clear(site, from, bytes))) return check_doubtful_copy(site, to, from, bytes, to_base, from_base);
+    check_destination(site, to, from, bytes, to_base);
+    return from;
 }
 
 /* Checks the text and its terminator, or its first `limit` bytes, and returns its length. */

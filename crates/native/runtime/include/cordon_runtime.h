@@ -53,6 +53,8 @@ extern __thread const char *cordon_emptied;
 extern __thread const char *cordon_released;
 /* Whether that release is a function of the program's, which will be skipped if the fault is let pass. contain/ clears it. */
 extern __thread bool cordon_skips_function;
+/* judge/ sets this if the fault that is being raised goes ahead only for want of a signature. */
+extern __thread bool cordon_is_undecided;
 /* Whether the fault that is being raised is an access through a null pointer that the processor has yet to meet.
  * contain/ clears it. */
 extern __thread bool cordon_is_null_access;

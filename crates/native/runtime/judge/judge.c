@@ -90,7 +90,9 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
         if (detector || !observes) cordon_report(fault);
         if (observes) return conclude(fault, CORDON_UNDECIDED);
         if (detector && fault->write && !cordon_may_recover) return conclude(fault, CORDON_STOPPED_BY_DETECTOR);
-        if (!cordon_hold(fault, generation)) return conclude(fault, CORDON_UNDECIDED);
+        if (cordon_hold(fault, generation)) continue;
+        cordon_is_undecided = true;
+        return conclude(fault, CORDON_UNDECIDED);
     }
     return CORDON_PROCEED;
 }

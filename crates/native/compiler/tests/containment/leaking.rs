@@ -140,6 +140,11 @@ fn a_copy_past_its_source_goes_ahead_only_if_that_can_grow() {
 }
 
 #[test]
+fn a_copy_past_its_source_that_goes_ahead_unsigned_shows_no_other_block() {
+    assert_eq!(Server::start(&NOTES, &[]).connect().ask("unsigned"), "200 0");
+}
+
+#[test]
 fn a_number_in_a_freed_block_does_not_show_in_a_quotient_or_a_length() {
     for request in ["divide", "greet"] {
         assert_eq!(Server::start(&JOBS, &[]).attack(request), ENDED, "{request}");

@@ -17,6 +17,7 @@ struct account {
 
 extern struct cordon_fault rig_first_fault;
 extern volatile uint64_t rig_latest_site;
+extern volatile bool rig_is_late;
 static struct account *volatile account;
 
 static int greet(char *reply) { return sprintf(reply, "hello\n"); }
@@ -175,6 +176,21 @@ __attribute__((noinline)) static int copy_out(const char *way, char *reply) {
     return sprintf(reply, "%zu\n", count);
 }
 
+/* Copies far past a block, in two parts, while no signature comes. Says how many bytes are its own, and how many its neighbours'. */
+__attribute__((noinline)) static int copy_unsigned(char *reply) {
+    static char copy[20000], *volatile blocks[200];
+    static volatile size_t half = sizeof copy / 2;
+    for (size_t at = 0; at < 200; at++) blocks[at] = memset(malloc(200), at == 50 ? 'o' : 'n', 200);
+    char *volatile rest = blocks[50] + half;
+    rig_is_late = true;
+    memcpy(memset(copy, 'n', sizeof copy), blocks[50], half);
+    memcpy(copy + half, rest, half);
+    rig_is_late = false;
+    int own = 0, others = 0;
+    for (size_t at = 0; at < sizeof copy; at++) own += copy[at] == 'o', others += copy[at] == 'n';
+    return sprintf(reply, "%d %d\n", own, others);
+}
+
 /* The first free comes while nothing is watched, so the block is in no quarantine. */
 __attribute__((noinline)) static int free_twice(char *reply) {
     cordon_arm(NULL, 0, false);
@@ -233,6 +249,7 @@ static size_t answer(const char *request, char *reply) {
     if (*request == 'o') cordon_arm(&(struct cordon_fault){.kind = CORDON_FREED, .site = rig_first_fault.site}, 1, false);
     if (*request == 'r') return (size_t)release_twice(request + 1, reply);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
+    if (*request == 'u') return (size_t)copy_unsigned(reply);
     if (*request == 'd') return (size_t)discard_twice(reply);
     if (*request == 'e') return (size_t)empty_twice(reply);
     if (*request == 'f') return (size_t)free_twice(reply);

@@ -18,6 +18,9 @@ struct sockaddr_storage rig_named;
 /* It runs just before the worker would end. */
 void (*rig_at_end)(void);
 
+/* While this is set, faults go ahead as if no signature had come in time. */
+volatile bool rig_is_late;
+
 static int faults_file = -1;
 
 /* Arms every check, and adds each fault to the file that RIG_FAULTS names. With RIG_LEVEL, it arms only for the faults in that
@@ -34,6 +37,7 @@ void rig_arm(void) {
 }
 
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
+    if (rig_is_late) return cordon_is_undecided = true, CORDON_PROCEED;
     cordon_undo_pause(); /* The real judge logs nothing. */
     if (!rig_first_fault.site) rig_first_fault = *fault;
     if (!cordon_continues_attack(fault)) rig_attacks++;
