@@ -63,6 +63,26 @@ The tests had every function in one file, and we had not repeated the lab's outb
 Both rules now ask `preparesJump`, and neither is any looser about the program's own effects. Each has a case in `leaking.rs` that frees through `allocator.c`, and fails without the fix.
 That bug's outbreak alone, with 16 hosts and seed 3, lost eight of 13 servers before and none after. With 24 hosts, each of 19 servers outlived all 33 variants, though three more signatures arrived meanwhile. It has not been run again at full size.
 
+One run of that rig marked 42 legitimate requests as blocked. The lab judges by a server's count of stops, and all 42 came after a script beside it had begun to attack the same servers. The same script with legitimate inputs had none marked.
+To check, we sent all 100 legitimate inputs to a server with the signatures from that bug's 33 variants, and it counted no fault. Without the lab's `FLUSHALL` between them, a few meet earlier sessions' keys and really do read past a string.
+
+**A skipped release could hang its server,** if its callback would have unlocked for the caller.
+
+| Option | Verdict |
+|---|---|
+| Skip no function that has a callback | It loses Redis, whose `decrRefCount` calls a module's destructor |
+| Skip only a function that can return having just counted down | A caller that holds the last reference may still rely on the callback |
+| Skip, and end the worker if the lock is still held at the thread's next wait | It misses a thread that first blocks on another lock |
+| **Skip nothing while the thread may hold a lock** | Chosen. The worker then ends, as it did in 0.3.0 |
+
+`held_locks.c` counts mutexes, read-write locks, semaphores, spin locks and atomic operations that could take a lock. A mutex that the thread has held at every wait for events does not count, since Redis keeps one from its start.
+The cost is that a release under a lock ends its worker even if it would not have unlocked. Locks on files, and those of assembly or an unchecked library, are still missed. The test has five kinds of lock.
+
+**Detectors and pools had no heirs.** Among 400 hosts, armed servers [took `keep-alive-header/016`](../runs/real-path-with-ready-rewinders.md) two or three times a run. We suspected the quiet level, and were wrong: those were the detectors.
+That variant's header lies in a second part of nginx's list, so it is another object than the signature's. Its first read is at the signed site, is stopped, and runs on. Its second, of the next field, has another site too.
+A detector gave no heirs, so that it would report such a use. But the use then waited for a second signature, and went ahead if that was late or the report was not reproduced. Other servers never noticed it, since a block in a pool's annex got no heir either.
+Both now do, and so do the freed blocks that a pool's block points to. With 32 hosts, 24 detectors and seed 3, that bug's outbreak broke the promise three times before, and never after.
+
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 
 | Before the fault | Now |

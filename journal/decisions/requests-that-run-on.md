@@ -104,6 +104,29 @@ With the lab's 33 variants of that bug and 24 hosts, we later had such inputs. T
 
 A server could stop such a request once its own agent has reproduced the fault, with no signature yet. That gives up the rule that only the committee makes a server stop a read, so we left it.
 
+## A long read that outlasts its hold
+
+The hold cannot be longer, since a stuck agent may stall a server for only 1 s. The read cannot be stopped, since a legitimate request may make it, and only the committee can say. So it goes ahead, but a `memcpy` then gets zeros for all that lies outside its source.
+Such zeros were [wrong for a stopped read](../bugs/running-on-zeros.md), which can be refused instead. Here the only other choice is a neighbour's bytes. A copy that is itself a fault, and starts where the last one ended, gets only zeros, since Redis copies a reply in parts.
+
+With the other agents paused, so that no second signature could come, two such variants each drew a reply of 80 KB from a Redis that held marked values. One reply had 78 of the marks before, and neither had any after.
+
+It does not cover a loop, another call such as `write`, or a further part that lies wholly inside one neighbour. The rest of a heap block's own slot is still copied, because a block that `realloc` has shrunk has its own bytes there.
+The lab still counts such a request as taken. A guard's `unchecked` for it stays too: that answer is true, and lets nothing leak by itself.
+
+## Work that may stop
+
+FreeRADIUS and OpenLDAP [carried out attacks inside the hook](../runs/four-untried-servers.md), because an object is enlarged before the hook is asked.
+
+| Option | Verdict |
+|---|---|
+| Ask every hook first | Redis's refuses a write that was not undone, so Redis would end where it now runs on |
+| Ask first, and enlarge if it refuses | A hook of 0.3.0 may clear up before it refuses |
+| **Let the work say where it may stop, by `cordon_may_stop`** | Chosen. One attempt can also have both kinds of part, as OpenLDAP's parsing and its transaction are |
+
+With [those hooks](../../testing/trials/untried/hooks.patch), all 14 variants were blocked in each of Knot DNS, FreeRADIUS and OpenLDAP, and none ran on. OpenLDAP stored none, and FreeRADIUS still sends a reply of its own. That was one loaded run each, and none of 1,509 legitimate requests was lost.
+Knot had no hook before, so its gain may be the hook's alone. With no hook all three still run on.
+
 ## Tests
 
 The scenes in `atomics.c`, `dedicated.c` and `teardown.c`, and `passed_on` in `owners.c`, all in `crates/native/compiler/tests/containment`.

@@ -19,7 +19,7 @@ No variant corrupted memory or ended a process. The evidence had no live account
 
 | Find | Cause | Outcome |
 |---|---|---|
-| **The guide's hook changed nothing.** With `cordon_attempt` around the operation, 13 of 14 variants still ran on in OpenLDAP, and all 14 in FreeRADIUS | After a call into an unchecked library, the runtime enlarges the overrun object before it asks the hook | **Open,** as part of contain-11. The guide now says so. The order stays, since a hook of 0.3.0 may clean up before it returns false |
+| **The guide's hook changed nothing.** With `cordon_attempt` around the operation, 13 of 14 variants still ran on in OpenLDAP, and all 14 in FreeRADIUS | After a call into an unchecked library, the runtime enlarges the overrun object before it asks the hook | A hook can now say [where its work may stop](../decisions/requests-that-run-on.md#work-that-may-stop), which stops them all |
 | `service build` refused FreeRADIUS, and showed only the server's own words | It named the files that a start-up misses only if that start-up succeeds. This one needs OpenSSL's `legacy.so` in `files` | Fixed in c9d2dc43, and tried again |
 | One failed `dlopen` gave a warning of about 70 paths | Each folder that the loader tries was named | The same |
 | `check` is always `unchecked` for Knot and FreeRADIUS | They call `membarrier` and `ptrace` as they start. `build` says so | Unchanged |

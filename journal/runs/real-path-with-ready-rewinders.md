@@ -43,6 +43,6 @@ No legitimate request was blocked, of 438,649. One outbreak was confirmed late, 
 **Eight variants of `redis/stale-name` still cost 334 Redis servers.** [The first fix](../bugs/stopped-attack-ends-worker.md) had passed a smaller rig, and was then narrowed twice without another run of this scenario.
 
 The second fix is feb5d7e9. The same scenario and seed then ran with 400 hosts on 32 idle cores, three times in turn with 6f687905. **The old program lost seven Redis servers in each run, and the new one none.** Neither blocked a legitimate request.
-In each run of the new one, armed servers took `nginx-tls/keep-alive-header/016` two or three times, and lived. The old runs had five to seven breaches beyond their lost servers, whose names we did not keep, so we do not know whether that is new.
+In each run of the new one, armed servers took `nginx-tls/keep-alive-header/016` two or three times, and lived. The old runs had five to seven breaches beyond their lost servers, whose names we did not keep, so we do not know whether that is new. [Those were the detectors](../bugs/stopped-attack-ends-worker.md), and it is fixed.
 
 With the new program, every host and server took 216 to 242 ms in the median outbreak, and 396 to 445 in the worst.

@@ -122,6 +122,13 @@ const Argument *freedParameterOf(Function &function, ParameterOf parameterOf) {
 
 } // namespace
 
+// A count of references is raised with no look at the result or with no ordering, and is then counted down.
+bool mayTakeLock(Instruction &update) {
+    auto *change = dyn_cast<AtomicRMWInst>(&update);
+    if (!change || (change->getOperation() != AtomicRMWInst::Add && change->getOperation() != AtomicRMWInst::Sub)) return true;
+    return !change->use_empty() && isAcquireOrStronger(change->getOrdering()) && !countsDown(update);
+}
+
 SmallPtrSet<const Instruction *, 4> firstUsesOfReleased(Function &function, ParameterOf parameterOf) {
     if (!function.getReturnType()->isVoidTy() || function.doesNotReturn()) return {};
     const Object object{freedParameterOf(function, parameterOf), parameterOf};

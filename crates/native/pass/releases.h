@@ -14,4 +14,7 @@ using ParameterOf = llvm::function_ref<const llvm::Argument *(llvm::Value *)>;
 // The accesses to the released object that come before the function has changed anything.
 llvm::SmallPtrSet<const llvm::Instruction *, 4> firstUsesOfReleased(llvm::Function &function, ParameterOf parameterOf);
 
+// Whether an atomic operation could take a lock of the program's own making, which a skipped release might never give back.
+bool mayTakeLock(llvm::Instruction &update);
+
 } // namespace cordon

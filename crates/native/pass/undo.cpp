@@ -19,6 +19,7 @@
 
 #include "harness.h"
 #include "links.h"
+#include "releases.h"
 #include "runtime.h"
 #include "undo_effects.h"
 #include "undo_runs.h"
@@ -253,6 +254,7 @@ private:
     // Such an operation cannot be repeated, so the first report lets any rewind finish.
     void logExchange(Instruction &update, Value *variable, Value *operand) {
         if (variable->getType()->getPointerAddressSpace()) return commit();
+        if (mayTakeLock(update)) callRuntime(builder, "locking", {});
         callRuntime(builder, "exchanging", {variable, builder.getInt64(module.getDataLayout().getTypeStoreSize(operand->getType()))});
         if (!needsEntry(variable)) return;
         before(&update);

@@ -7,7 +7,6 @@
 #include "checks.h"
 #include "cordon_undo.h"
 
-__thread bool cordon_is_undecided;
 __thread struct object cordon_undecided_source;
 
 /* A block that `realloc` has shrunk has its own old bytes in the rest of its slot. */
@@ -24,7 +23,7 @@ void cordon_copy_own_bytes(char *to, const char *from, size_t bytes, const struc
     const size_t skipped = smaller(start - from, bytes), own = !continues && start < end ? smaller(end - start, bytes - skipped) : 0;
     last_end = from + bytes;
     cordon_undo_save(to, bytes);
-    memmove(to + skipped, start, own);
+    if (own) memmove(to + skipped, from + skipped, own);
     memset(to, 0, skipped);
     memset(to + skipped + own, 0, bytes - skipped - own);
 }

@@ -12,7 +12,7 @@
 /* The fewest mutexes and read-write locks that the thread has held at any wait for events. Those are the event loop's own, as
  * Redis keeps one from its start. */
 static __thread unsigned loops_locks = UINT_MAX;
-/* The semaphores and spin locks that it has taken since its last such wait. Only the latest is known to be given back. */
+/* The other locks that it has taken since its last such wait. Only the latest is known to be given back. */
 static __thread unsigned other_locks;
 static __thread const volatile void *latest_lock;
 
@@ -26,6 +26,9 @@ int cordon_note_taken(const volatile void *lock, int result) {
     if (!result) other_locks += other_locks < UINT_MAX, latest_lock = lock;
     return result;
 }
+
+/* The pass calls this before an atomic operation that may take a lock. Nothing shows when that is given back. */
+void cordon_undo_locking(void) { cordon_note_taken(NULL, 0); }
 
 void cordon_note_given_back(const volatile void *lock) {
     if (lock == latest_lock) other_locks--, latest_lock = NULL;

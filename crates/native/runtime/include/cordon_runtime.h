@@ -53,8 +53,6 @@ extern __thread const char *cordon_emptied;
 extern __thread const char *cordon_released;
 /* Whether that release is a function of the program's, which will be skipped if the fault is let pass. contain/ clears it. */
 extern __thread bool cordon_skips_function;
-/* judge/ sets this if the fault that is being raised goes ahead only for want of a signature. */
-extern __thread bool cordon_is_undecided;
 /* Whether the fault that is being raised is an access through a null pointer that the processor has yet to meet.
  * contain/ clears it. */
 extern __thread bool cordon_is_null_access;
@@ -157,6 +155,8 @@ enum cordon_decision { CORDON_PROCEED, CORDON_STOP, CORDON_STOP_UNSIGNED };
 enum cordon_decision cordon_judge(const struct cordon_fault *fault);
 /* Whether the fault that is being judged is a crash that would reach the program's own handler. */
 extern __thread bool cordon_may_recover;
+/* Set if the fault that has just been judged goes ahead only for want of a signature. Whoever asks must first clear it. */
+extern __thread bool cordon_is_undecided;
 /* Whether this fault would go ahead unreported. Asking has no effect. */
 bool cordon_tolerates(const struct cordon_fault *fault);
 /* Tells the agent of a crash, from its signal's handler. Unless `is_fatal`, the program's own handler comes next. The second

@@ -9,7 +9,7 @@
 const struct cordon_table *cordon_table;
 struct cordon_mailbox *cordon_mailbox;
 bool cordon_has_private_mailbox;
-__thread bool cordon_may_recover;
+__thread bool cordon_may_recover, cordon_is_undecided;
 
 bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !cordon_has_private_mailbox; }
 

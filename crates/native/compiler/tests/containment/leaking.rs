@@ -78,7 +78,7 @@ fn a_second_release_is_skipped_even_if_the_blocks_bytes_are_gone() {
 
 #[test]
 fn a_second_release_is_not_skipped_while_its_caller_holds_a_lock() {
-    for lock in ["m", "w", "p", "t"] {
+    for lock in ["m", "w", "p", "t", "a"] {
         assert_eq!(Server::start(&NOTES, &[]).attack(&format!("r9{lock}")), ENDED, "{lock}");
     }
     for way in ["r9-m", "r9-w", "r9-p", "r9-t", "r9+"] {

@@ -119,16 +119,18 @@ static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_rwlock_t shared_lock = PTHREAD_RWLOCK_INITIALIZER;
 static pthread_spinlock_t spin_lock;
 /* The letter after the way's digit names a lock. The caller takes it, and the account's callback gives it back. */
-static char lock_kind;
+static char lock_kind, own_lock;
 
 static void take_lock(void) {
     if (lock_kind == 'm') pthread_mutex_lock(&mutex);
     if (lock_kind == 'w') pthread_rwlock_wrlock(&shared_lock);
     if (lock_kind == 'p') pthread_spin_lock(&spin_lock);
     if (lock_kind == 't') sem_wait(&turns);
+    while (lock_kind == 'a' && __atomic_test_and_set(&own_lock, __ATOMIC_ACQUIRE)) {}
 }
 
 static int unlock(char *unused) {
+    if (lock_kind == 'a') __atomic_clear(&own_lock, __ATOMIC_RELEASE);
     if (lock_kind == 'm') return pthread_mutex_unlock(&mutex);
     if (lock_kind == 'w') return pthread_rwlock_unlock(&shared_lock);
     return lock_kind == 'p' ? pthread_spin_unlock(&spin_lock) : lock_kind == 't' ? sem_post(&turns) : 0;
