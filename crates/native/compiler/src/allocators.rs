@@ -27,7 +27,9 @@ struct Entry {
     size: Option<usize>,
     /// The size of every block.
     bytes: Option<NonZeroU32>,
-    /// Whether callers may assume nothing of a new block's bytes, as with `malloc`. They are then not copied to its stand-in.
+    /// Whether callers may assume nothing of a new block's bytes, as with `malloc`. They are then not copied to its stand-in,
+    /// which makes a server up to 3% faster. This is off because a pool may hand out zeros that it wrote long before. See
+    /// `journal/decisions/armed-structure.md`.
     #[serde(default)]
     uninitialised: bool,
     /// Which argument is a block that the function frees.

@@ -24,6 +24,7 @@ const SWITCHES: [(&str, (&str, &str)); 6] = [
     ("-fcordon-end-workers", ("CORDON_END_WORKERS", "")),
     // A process with one client ends at once instead, so Postfix delivers no such message, and PHP finishes no such script. This is
     // off because it is as sudden as a crash. Turn it on if a master replaces workers, and they save before they acknowledge.
+    // The same journal entry has its results.
     ("-fcordon-end-workers=now", ("CORDON_END_WORKERS", "now")),
     // Functions get no quiet copies, so the program is smaller, and any signature makes it check everywhere. This is off because
     // that halves a server's speed. Turn it on where size matters more, or to compare the two levels. See

@@ -52,6 +52,8 @@ pub struct Link {
 pub struct Run {
     #[command(flatten)]
     link: Link,
+    // This is off because a routine update to a stock binary would then stop the server on every host. Turn it on if no
+    // server is better than an unprotected one. See `journal/decisions/stock-binaries.md`.
     /// Refuse a program that cannot be protected, instead of starting it with a gap in the status
     #[arg(long)]
     protected_only: bool,

@@ -53,7 +53,8 @@ pub struct Config {
     /// How many megabytes of other hosts' builds a host holds on average, as their witness. The default is 384. It
     /// should be the same on every host, since each works out from its own who the witnesses are.
     pub witnessed_builds_mb: Option<u32>,
-    /// Whether the guard only counts the requests that it would block, and allows them.
+    /// Whether the host only counts the requests that it would block, and allows them. This is off because it leaves the
+    /// host unprotected. Turn it on to try Cordon on one host's traffic. See `journal/decisions/rare-operations.md`.
     #[serde(default)]
     pub observe_only: bool,
     /// Whether the guard reports an undecided fault, and holds the request until the committee
@@ -61,7 +62,9 @@ pub struct Config {
     pub hold: Option<bool>,
     /// It has no effect. A file of 0.1.0 may have it.
     pub session_memory_mb: Option<usize>,
-    /// The share of checked requests, from 0 to 1, that are also tried as detections.
+    /// The share of checked requests, from 0 to 1, that are also tried as detections. This finds a harness's bugs with no
+    /// other detector. It is off because each costs a replay, and a harmless fault that `benign/` lacks would be signed. Turn
+    /// it on for a few hosts once `benign/` covers real traffic. See `journal/bugs/burst-skips-samples.md`.
     #[serde(default)]
     pub detect: f64,
 }

@@ -66,8 +66,12 @@ pub struct Config {
     pub compile_commands: Option<String>,
     /// Paths that the program may look for, although `files` lacks them.
     pub unlisted: Option<Vec<String>>,
+    /// Blocks requests that the guard cannot vouch for, so that an exploit cannot hide by being costly. This is off because
+    /// it blocks such legitimate requests too. Turn it on if none is near a limit. See `journal/decisions/far-pointers.md`.
     #[serde(default)]
     pub block_unchecked: bool,
+    /// Has the guard report reads that go farther than this outside their object, so that they get signatures. This is off
+    /// because many programs over-read harmlessly. Set it if real traffic does not. See `journal/decisions/holding.md`.
     pub short_read_bytes: Option<u64>,
     /// A budget to use instead of the one that is derived from the benign requests.
     pub budget: Option<Budget>,
