@@ -8,11 +8,10 @@ use std::collections::VecDeque;
 use cordon_ledger::{Certificate, Context, HostId, Sequence, Time};
 
 use crate::config::{ASK_CERTIFICATE_AGAIN, CERTIFICATE_CLAIMS_MAX, WAITING_CERTIFICATES_MAX};
-use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
-use crate::progress::NeighbourProgress;
+use crate::progress::{NeighbourProgress, Peers};
 
 /// A peer's claim, which may be false, that it has the certificate with this number.
 struct CertificateClaim {
@@ -55,8 +54,8 @@ impl Certificates {
     pub fn ask_if_newer(
         &mut self,
         cx: Context,
-        peer: HostId,
-        theirs: Sequence,
+        (peer, theirs): (HostId, Sequence),
+        is_reading: bool,
         out: &mut Vec<Output>,
     ) {
         if theirs <= cx.sequence() || theirs.number == 0 {
@@ -67,8 +66,8 @@ impl Certificates {
         let asked_at = asked_at.filter(|&at| cx.now < at + ASK_CERTIFICATE_AGAIN);
         self.claims.truncate(CERTIFICATE_CLAIMS_MAX - 1);
         self.claims.push_front(CertificateClaim { peer, sequence: theirs, asked_at });
-        // The host may have the answer already, and not have come to check it.
-        self.is_pull_due = self.waiting.iter().any(|(_, it)| it.sequence() >= theirs);
+        // The host may have the answer already, and not have come to read it or to check it.
+        self.is_pull_due = is_reading || self.waiting.iter().any(|(_, it)| it.sequence() >= theirs);
         if !self.is_pull_due {
             self.pull(cx, out);
         }
@@ -151,13 +150,7 @@ impl Certificates {
         );
     }
 
-    pub fn on_tick(
-        &mut self,
-        cx: Context,
-        overlay: &Overlay,
-        grafts: &Grafts,
-        out: &mut Vec<Output>,
-    ) {
+    pub fn on_tick(&mut self, cx: Context, peers: Peers, out: &mut Vec<Output>) {
         if self.waiting.is_empty() && std::mem::take(&mut self.is_pull_due) {
             self.pull(cx, out);
         }
@@ -165,7 +158,7 @@ impl Certificates {
             && let Some(newest) = cx.confirmed.newest(cx.chain)
         {
             let news = (newest.sequence(), Message::Certificate(newest.clone()));
-            self.progress.flood(cx.now, (overlay, grafts), news, out);
+            self.progress.flood(cx.now, peers, news, out);
         }
     }
 

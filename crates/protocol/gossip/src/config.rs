@@ -83,6 +83,22 @@ pub const TIMER_LATE_FROM: Time = Time::from_millis(5);
 /// The host then gives its parent as long to get a core too, but no longer than this.
 pub const PARENTS_TURN_MAX: Time = Time::from_millis(400);
 
+/// A host remembers at most this much of one wait, so that a pause or a single stall hardly slows its repairs.
+pub const LATENESS_OF_ONE_STALL: Time = Time::from_millis(100);
+
+/// Each further wait can multiply what it remembers by this, up to a limit that leaves time to renew the [`LEASE`].
+pub const LATENESS_GROWTH: u32 = 4;
+pub const LATENESS_MAX: Time = Time::from_secs(1);
+
+/// It forgets half in this time, so its repairs are prompt again within the 5 s that it has to catch up.
+pub const LATENESS_HALF_LIFE: Time = Time::from_secs(2);
+
+/// A pulse may have to wait that long at this many hosts of the same machine: the parent, and the parent's parent.
+pub const LATE_HOPS: u32 = 2;
+
+/// A host that remembers this much is *starved*. That is about the longest wait during an outbreak at 83 hosts to a core.
+pub const STARVED_FROM: Time = Time::from_millis(200);
+
 // Pulses. `journal/decisions/pulse.md` has their measurements.
 
 /// Each member seals one beat in each slot of the fleet's clock.

@@ -11,11 +11,10 @@
 use cordon_ledger::{Block, Context, Height, HostId, Time};
 
 use crate::config::PUSH_BLOCKS_MAX;
-use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
-use crate::progress::NeighbourProgress;
+use crate::progress::{NeighbourProgress, Peers};
 
 #[derive(Default)]
 pub(crate) struct Flood {
@@ -24,6 +23,8 @@ pub(crate) struct Flood {
     fresh: Option<Vec<Block>>,
     due: Option<Time>,
     is_urgent: bool,
+    /// Whether they came as a page. The neighbours may then have been cut off too, and need this host as their source.
+    is_page: bool,
     /// The height that each neighbour has claimed or been sent.
     pub progress: NeighbourProgress<Height>,
 }
@@ -36,6 +37,7 @@ impl Flood {
 
     pub fn on_installed(&mut self, due: Time, blocks: Vec<Block>, is_urgent: bool) {
         self.is_urgent |= is_urgent;
+        self.is_page |= blocks.len() > PUSH_BLOCKS_MAX;
         let earlier =
             if self.due.replace(due).is_some() { self.fresh.take() } else { Some(vec![]) };
         // Blocks are flooded one at a time, and a covered block cannot be checked alone.
@@ -46,13 +48,15 @@ impl Flood {
         self.fresh.iter_mut().for_each(|fresh| fresh.extend_from_slice(&blocks));
     }
 
-    pub fn send(&mut self, cx: Context, overlay: &Overlay, grafts: &Grafts, out: &mut Vec<Output>) {
+    pub fn send(&mut self, cx: Context, peers: Peers, out: &mut Vec<Output>) {
+        let (overlay, grafts, patience) = peers;
         if self.due.take().is_none() {
             return;
         }
         let (height, is_urgent) = (cx.chain.height(), std::mem::take(&mut self.is_urgent));
+        let is_news = std::mem::take(&mut self.is_page) || !patience.is_starved(cx.now);
         let Some(fresh) = self.fresh.take() else {
-            let to = if is_urgent { overlay.near() } else { &grafts.granted(cx.now) };
+            let to = if is_urgent && is_news { overlay.near() } else { &grafts.granted(cx.now) };
             let to = self.progress.tell(to, height);
             return out.push(Output::Send(to, Message::have(cx)));
         };
@@ -64,7 +68,7 @@ impl Flood {
                 // Such blocks are rare, and a host that missed a handover could check no certificate.
                 (true, false) => overlay.near(),
                 (true, true) => {
-                    self.progress.flood(cx.now, (overlay, grafts), (first, message), out);
+                    self.progress.flood(cx.now, peers, (first, message), out);
                     continue;
                 }
             };

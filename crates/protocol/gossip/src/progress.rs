@@ -9,6 +9,10 @@ use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
+use crate::patience::Patience;
+
+/// What decides whom a host floods.
+pub(crate) type Peers<'a> = (&'a Overlay, &'a Grafts, &'a Patience);
 
 /// News that has yet to come from the parent or the foster parent.
 struct Unwidened<T> {
@@ -46,18 +50,20 @@ impl<T: Copy + Ord> NeighbourProgress<T> {
 
     /// Floods `message`, which brings `news`, to this host's nephews and to those that have grafts. Its neighbours get
     /// it only if the tree has failed here. An uncle's copy often just outruns the parent's, so a leaf
-    /// [waits](Self::widen) a moment for that.
+    /// [waits](Self::widen) a moment for that. A starved host cannot tell a failed tree from a slow one, and leaves
+    /// its neighbours alone.
     pub fn flood(
         &mut self,
         now: Time,
-        (overlay, grafts): (&Overlay, &Grafts),
+        (overlay, grafts, patience): Peers,
         (news, message): (T, Message),
         out: &mut Vec<Output>,
     ) {
         let groups = if grafts.is_lossy(now) { overlay.nephews.len() } else { 1 };
         let mut to = grafts.granted(now);
         to.extend(overlay.nephews.iter().take(groups).flatten());
-        if std::mem::take(&mut self.is_alarmed) {
+        let is_starved = patience.is_starved(now);
+        if std::mem::take(&mut self.is_alarmed) && !is_starved {
             to.extend(overlay.farthest_near(NARROW_FLOOD));
         }
         let earlier = self.unwidened.take().map(|it| it.due);
@@ -65,6 +71,7 @@ impl<T: Copy + Ord> NeighbourProgress<T> {
         let has_come = parents.iter().flatten().any(|it| self.known.get(it) >= Some(&news));
         match overlay.parent {
             _ if has_come || !overlay.leaves.is_empty() => {}
+            Some(_) if is_starved => {}
             Some(_) => {
                 let due = earlier.unwrap_or(now + WIDEN_FLOOD_AFTER);
                 self.unwidened = Some(Unwidened { due, news, message: message.clone(), parents });

@@ -90,6 +90,8 @@ pub(crate) struct Puller {
     pub checking_since: Option<Time>,
     /// Nor does it while pushed blocks wait for their check.
     pub has_backlog: bool,
+    /// A starved host also pulls nothing until the tick that follows each message, since the answer may be in its socket.
+    pub is_reading: bool,
     /// How much longer peers get to send a page. It is the time that this host's last check took.
     load_allowance: Time,
     claims: VecDeque<HeightClaim>,
@@ -188,7 +190,7 @@ impl Puller {
     /// Sends a request to each queued peer whose turn has come.
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.active.retain(|pull| pull.again > cx.now);
-        if self.checking_since.is_some() || self.has_backlog {
+        if self.checking_since.is_some() || self.has_backlog || self.is_reading {
             return self.due = None;
         }
         while let Some(at) = self.next_claim(cx)

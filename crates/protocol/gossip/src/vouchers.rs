@@ -15,11 +15,10 @@ use crate::config::{
     HAND_BACK_AFTER, HAND_BACK_CHECK_COST, HAND_BACK_EVERY, VOUCHER_BURST, VOUCHER_COST,
     VOUCHERS_HELD_MAX,
 };
-use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
-use crate::progress::NeighbourProgress;
+use crate::progress::{NeighbourProgress, Peers};
 
 pub(crate) struct Vouchers {
     /// Vouchers have no order, so this goes by the value of `taken` when a neighbour had the latest.
@@ -106,16 +105,10 @@ impl Vouchers {
         }
     }
 
-    pub fn on_tick(
-        &mut self,
-        cx: Context,
-        overlay: &Overlay,
-        grafts: &Grafts,
-        out: &mut Vec<Output>,
-    ) {
+    pub fn on_tick(&mut self, cx: Context, peers: Peers, out: &mut Vec<Output>) {
         if let Some(voucher) = self.unsent.take() {
             let news = (self.taken, Message::Voucher(voucher));
-            self.progress.flood(cx.now, (overlay, grafts), news, out);
+            self.progress.flood(cx.now, peers, news, out);
         }
         if self.hand_back_at.take_if(|at| *at <= cx.now).is_some() {
             let committee = cx.chain.committee();

@@ -95,6 +95,9 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) -> Vec<Block> {
         let height = cx.chain.height();
+        self.pulses.patience.on_turn(cx.now);
+        self.puller.is_reading |=
+            self.pulses.patience.is_starved(cx.now) && !cx.chain.committee().has(cx.me);
         if matches!(message, Message::Certificate(_) | Message::Voucher(_))
             || message.pushed().is_some()
         {
@@ -334,7 +337,7 @@ impl Gossip {
         }
         let known = self.is_known(cx, peer);
         if known && !self.puller.shuns(cx, peer) {
-            self.certificates.ask_if_newer(cx, peer, sequence, out);
+            self.certificates.ask_if_newer(cx, (peer, sequence), self.puller.is_reading, out);
             if sequence.epoch > cx.chain.committee().epoch() && is_long(cx, height) {
                 self.grafts.on_left_behind(cx.now, &self.overlay, out);
                 self.hurry_parent(cx, out);
@@ -357,7 +360,7 @@ impl Gossip {
         if is_long(cx, height) {
             self.poll_near(cx, out);
         }
-        self.certificates.ask_if_newer(cx, peer, sequence, out);
+        self.certificates.ask_if_newer(cx, (peer, sequence), self.puller.is_reading, out);
         self.on_claim(cx, peer, height, true);
         self.puller.pull(cx, out);
     }
@@ -437,7 +440,7 @@ impl Gossip {
         if overlay_inputs != self.derived_at {
             // The block that changes the overlay is flooded along the old overlay, because that is
             // the one that its receivers still have.
-            self.flood.send(cx, &self.overlay, &self.grafts, out);
+            self.flood.send(cx, (&self.overlay, &self.grafts, &self.pulses.patience), out);
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), overlay_inputs);
             self.flood.progress.on_overlay(&self.overlay);
             self.certificates.progress.on_overlay(&self.overlay);
@@ -554,18 +557,19 @@ impl Gossip {
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.pulses.patience.on_turn(cx.now);
+        self.puller.is_reading = false;
         let extra = self.pulses.patience.extra;
-        self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
+        self.certificates.on_tick(cx, (&self.overlay, &self.grafts, &self.pulses.patience), out);
         self.certificates.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_certificate(cx, out);
         if !self.backlog.is_empty() {
             // The blocks may end what the other timers are for.
             return out.push(Output::CheckBacklog);
         }
-        self.vouchers.on_tick(cx, &self.overlay, &self.grafts, out);
+        self.vouchers.on_tick(cx, (&self.overlay, &self.grafts, &self.pulses.patience), out);
         self.vouchers.progress.widen(cx.now, extra, &self.overlay, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
-            self.flood.send(cx, &self.overlay, &self.grafts, out);
+            self.flood.send(cx, (&self.overlay, &self.grafts, &self.pulses.patience), out);
         }
         self.flood.progress.widen(cx.now, extra, &self.overlay, out);
         self.check_pulses(cx, out);
@@ -590,7 +594,7 @@ impl Gossip {
 
     pub fn next_tick(&self, now: Time) -> Time {
         let others = [
-            (!self.backlog.is_empty()).then_some(Time::ZERO),
+            (!self.backlog.is_empty() || self.puller.is_reading).then_some(Time::ZERO),
             self.certificates.next_tick(),
             self.vouchers.next_tick(),
             self.flood.next_tick(),

@@ -201,7 +201,7 @@ impl Pulses {
         self.clock.has_passed(arrived, pulse.clock());
         if pulse.is_firm() {
             self.firm = (Some(pulse.slot()), arrived);
-            self.patience.extra = Time::ZERO;
+            self.patience.on_firm_pulse(now);
             self.firm_height = Some(pulse.highest().0);
         }
         self.served.clear();

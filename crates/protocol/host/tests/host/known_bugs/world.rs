@@ -170,6 +170,10 @@ pub struct World {
     pub received: BTreeMap<HostId, usize>,
     /// How many seals each host has checked, apart from those in aggregates.
     pub seals_checked: BTreeMap<HostId, usize>,
+    /// How many messages of each of gossip's kinds each host has sent.
+    pub gossiped: BTreeMap<(HostId, &'static str), usize>,
+    /// These hosts have no core. Their inputs wait here, until the test [gives them a turn](Self::give_turn).
+    pub late: BTreeMap<HostId, Vec<Input>>,
     /// These hosts run 0.3.0, as far as gossip goes: they neither read nor send its newer kinds of message.
     pub released: BTreeSet<HostId>,
     /// How many of the messages held blocks.
@@ -230,6 +234,8 @@ impl World {
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
             seals_checked: BTreeMap::new(),
+            gossiped: BTreeMap::new(),
+            late: BTreeMap::new(),
             released: BTreeSet::new(),
             pages_received: BTreeMap::new(),
             certificates_sent: 0,
@@ -313,6 +319,9 @@ impl World {
         let queued = queued + (self.member_takes)(self.serial) * u32::from(is_outward);
         self.proofs += usize::from(is_proof);
         *self.received.entry(to).or_default() += 1;
+        if let Message::Gossip(message) = &message {
+            *self.gossiped.entry((from, message.into())).or_default() += 1;
+        }
         if let Message::Gossip(gossip::Message::Blocks { .. }) = message {
             *self.pages_received.entry(to).or_default() += 1;
         }
@@ -393,6 +402,10 @@ impl World {
                 Input::Message { from, message } if self.sockets.contains_key(&to) => {
                     self.sockets.entry(to).or_default().push((from, message))
                 }
+                Input::Tick if self.late.contains_key(&to) => {}
+                input if self.late.contains_key(&to) => {
+                    self.late.entry(to).or_default().push(input)
+                }
                 Input::Tick if self.ticks.get(&to) != Some(&at) => {}
                 input if at < self.stalled.1 && self.stalled.0.contains(&to) => {
                     // The hosts get their turns in no useful order, and each reads its socket before its timers fire.
@@ -418,6 +431,20 @@ impl World {
             }
         }
         self.now = end;
+    }
+
+    /// A late host does all that it can without waiting. As in the agent, it reads 64 messages at a time.
+    pub fn give_turn(&mut self, host: HostId) {
+        let mut inputs = self.late.insert(host, Vec::new()).unwrap().into_iter();
+        while inputs.len() > 0 {
+            inputs.by_ref().take(64).for_each(|input| self.step(host, input));
+            if self.hosts[&host].has_unchecked_certificate() {
+                self.step(host, Input::Tick);
+            }
+        }
+        while self.hosts[&host].next_tick() <= self.now {
+            self.step(host, Input::Tick);
+        }
     }
 
     fn put_off(&mut self, host: HostId, turn: Time, input: Input) {
