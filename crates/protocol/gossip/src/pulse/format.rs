@@ -1,7 +1,7 @@
 //! A pulse, and the members' beats of which it is made.
 
 use cordon_ledger::{
-    Context, Epoch, Height, Seal, SealClaim, SecretKey, Sequence, Statement, Time,
+    Certificate, Context, Epoch, Height, Seal, SealClaim, SecretKey, Sequence, Statement, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,8 +70,15 @@ impl<P> Beat<P> {
     }
 
     /// Whether this host has all that the member had. The beat must be of the sitting committee.
+    ///
+    /// A certificate omits what the log had ordered by its height, so it stands for earlier ones only beside those blocks.
     pub(crate) fn is_reached(&self, cx: Context) -> bool {
-        self.height <= cx.chain.height() && self.number <= cx.sequence().number
+        let stands_in = |newest: &Certificate| {
+            self.number <= newest.sequence().number
+                && newest.confirmation.height <= cx.chain.height()
+        };
+        self.height <= cx.chain.height()
+            && (self.number == 0 || cx.confirmed.newest(cx.chain).is_some_and(stands_in))
     }
 }
 
