@@ -44,6 +44,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Fewer wake-ups for a signature](fewer-wake-ups.md): they are halved, and three quarters of the cost is on the engine's thread.
 - [Crowded machines repair more slowly](crowded-machines.md): repair slows down with a host's own delay, the roster is hashed once for each machine, and the lab can starve hosts.
 - [Leaves only listen](leaves-only-listen.md): branches send the spare copies, and repair counts no time that a host has waited for a core.
+- [A host remembers its lateness](remembering-lateness.md): a host that keeps waiting for a core allows its parent as long, and floods no neighbours.
 - [Two checks for a lone signature](two-checks.md): its block begins at once, leaves skip its certificate, a backlog is one check, and a multi-signature is rejected.
 - [From a certificate to the last host](certificate-to-last-host.md): the roofline, turns at full weight, and a narrow flood where the tree works.
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
