@@ -69,6 +69,58 @@ With links, `examples/run first-hit nginx --variants 60` gave [the same counts a
 
 A first version made the frame of a deep recursion 16 bytes larger, and the corpus of correct programs failed. With fewer blocks in the function, the back end kept the frame's address in a register. It is now worked out afresh.
 
+## Cheaper resume points
+
+PostgreSQL's dormant code was 2.3 times as long as its plain code, though a request runs only a third more instructions. Reading it showed two kinds of waste at resume points. An address such as `&r->etag` that was worked out before a call stayed in a register, so that it could be handed over, where the plain build folds it into its use. And each point had its own code to store the same ten values.
+
+| Each change is added to the last | nginx, stripped | Its dormant code | Dormant code of four files of PostgreSQL |
+|---|---|---|---|
+| The plain build | 0.90 MB | 543 kB | 60 kB |
+| ecf1c936 | 13.44 MB | 948 kB | 135 kB |
+| The table of sites has 9 bytes for each, and not 24 | 12.83 MB | The same | The same |
+| Addresses are worked out where they are used | 12.22 MB | 795 kB | 111 kB |
+| Points share the stores of their common values | 12.17 MB | 774 kB | 101 kB |
+| 0.3.0, which has no quiet copies | 11.49 MB | 1,099 kB | |
+
+All of PostgreSQL went from 118 to 103 MB, or 12.2 times the plain size, and its dormant code from 11.6 to 8.4 MB. The table's row is the difference in its section, and was not built apart.
+
+A tracer stepped through one fixed request, 8 times in nginx and twice in `postgres --single`.
+
+| Instructions, lines of code and pages of code in a request | nginx | PostgreSQL |
+|---|---|---|
+| Plain | 20,900, 856, 87 | 96,900, 2,928, 340 |
+| Dormant, at ecf1c936 | 32,100, 1,252, 135 | 128,200, 3,800, 448 |
+| ... with addresses | 30,700, 1,226, 128 | |
+| ... and shared stores | 30,700, 1,211, 127 | 124,400, 3,625, 428 |
+
+| PostgreSQL's share of plain speed: the median and range of seven rounds in turn, on a loaded machine | By requests | By processor time |
+|---|---|---|
+| Dormant, at ecf1c936 | 0.74 (0.71 to 0.80) | 0.71 (0.70 to 0.80) |
+| ... with all three | 0.87 (0.80 to 0.88) | 0.77 (0.75 to 0.80) |
+| With `long-reversal` signed, at ecf1c936 | 0.38 (0.34 to 0.39) | 0.33 (0.29 to 0.34) |
+| ... with all three | 0.40 (0.37 to 0.41) | 0.34 (0.31 to 0.36) |
+
+Processor time is the safer column there, and its ranges overlap. In nginx no change could be told from the noise, alone or together.
+
+These were tried on the four files, and dropped.
+
+| Idea | Result |
+|---|---|
+| Pass the rarest values in registers, and not the commonest | Resumed copies grew by 3% |
+| Pass none in registers | They grew by 10% |
+| Repeat comparisons too | 1% less dormant code, but it changes which reads count as only steering |
+| Compile resumed copies for size | They shrank by 2 to 4%. An interpreter's loop may run in one for long |
+
+## What stands in the way of each target
+
+| Target | Obstacle |
+|---|---|
+| Dormant nginx, 0.97 | The runtime has 5.5% of its samples, and 8,100 instructions a request. Nearly all are for pools' stand-ins: 43 blocks of 105 instructions each, and their annexes. Only [padding inside the pool](#what-to-try-next) would remove those |
+| Dormant PostgreSQL, 0.93 | It runs 28% more instructions, on 24% more lines, and no function has over 3.3% of the samples. They are the tests at each entry and after most calls, the origins and the margins. The runtime has only 4%. HAProxy and PHP were not profiled again |
+| Quiet, within 0.03 of dormant | [The undo log](quiet-level.md#what-stands-in-the-way). A quiet nginx takes 58,600 instructions for a request of the benchmark's mix, and a dormant one 35,500 |
+| Alert, no worse than 0.3.0 | With 32 signatures, the kernel has 37.6% of nginx's samples, and 40.3% in 0.3.0's build. So it is about 7% slower. A call through a pointer now passes the quiet copy's gate, which has 1.8%, and links have 0.7% |
+| Five times the size | Of nginx's 12.2 MB, checked copies are about 3.1, resumed ones 2.4, quiet ones 1.7 and tables 2.8. The checks' cold paths are 1.5 MB of those, at 35 bytes each. A stub for each pair of registers might save a third of that, which is 4% |
+
 ## Why the two options are gone
 
 - **`-fcordon-few-resumes`.** Quiet copies need the resumed ones anyway, so it saved 4% of the program and not a third. It still left a first attack unchecked.
