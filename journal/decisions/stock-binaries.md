@@ -25,6 +25,6 @@ The small process has no standby, so SIGKILL for it ends the gap early.
 | A debhelper add-on | Not built. It reaches only rules that use `dh` and obey `CC` |
 | **Stand-ins for the compilers on `PATH`** | Chosen. It works for any build, and can tell whether any was called |
 
-The first version left `-Werror` alone, on the guess that few packages use it. The first package that was tried, memcached 1.6.18, failed on a warning that only clang gives. So the stand-ins now add `-Wno-error`, except in `configure`'s probes. memcached then built unchanged, without its test suite, in 4.9 CPU minutes, and `cordon run --protected-only` accepted it. No other real package has been tried.
+The first version left `-Werror` alone, on the guess that few packages use it. The first package that was tried, memcached 1.6.18, failed on a warning that only clang gives. So the stand-ins now add `-Wno-error`, except in `configure`'s probes. memcached then built unchanged, without its test suite, in 4.9 CPU minutes, and `cordon run --protected-only` accepted it. No other real package has been tried. At ecf1c936 the manual's command also built it with its test suite, which passed, and `cordon service build` packed the result.
 The stand-ins were first in a temporary folder, and none was named `gcc-12`. A tester found that CMake saved their path, so that `cordon wrap make` failed after `cordon wrap cmake`, and any user could then have put a program there. They are now in the user's cache.
 A build that calls `/usr/bin/gcc` or `clang` goes past the stand-ins. `cordon wrap` notices that only if it called none, and `cordon service build` only if that compiler also linked the program.
