@@ -115,7 +115,7 @@ These were tried on the four files, and dropped.
 
 | Target | Obstacle |
 |---|---|
-| Dormant nginx, 0.97 | The runtime has 5.5% of its samples, and 8,100 instructions a request. Nearly all are for pools' stand-ins: 43 blocks of 105 instructions each, and their annexes. Only [padding inside the pool](#what-to-try-next) would remove those |
+| Dormant nginx, 0.97 | The runtime has 5.5% of its samples, and 8,100 instructions a request. Most are for pools' stand-ins: 43 blocks of 105 instructions each, and their annexes. Only [padding inside the pool](#what-to-try-next) would remove those |
 | Dormant PostgreSQL, 0.93 | It runs 28% more instructions, on 24% more lines, and no function has over 3.3% of the samples. They are the tests at each entry and after most calls, the origins and the margins. The runtime has only 4%. HAProxy and PHP were not profiled again |
 | Quiet, within 0.03 of dormant | [The undo log](quiet-level.md#what-stands-in-the-way). A quiet nginx takes 58,600 instructions for a request of the benchmark's mix, and a dormant one 35,500 |
 | Alert, no worse than 0.3.0 | With 32 signatures, the kernel has 37.6% of nginx's samples, and 40.3% in 0.3.0's build. So it is about 7% slower. A call through a pointer now passes the quiet copy's gate, which has 1.8%, and links have 0.7% |

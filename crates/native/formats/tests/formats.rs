@@ -192,3 +192,10 @@ fn copies_of_a_table_count_in_the_order_of_their_serial_numbers_wherever_they_ar
     }
     assert_eq!(Edition::decode(&signed.encode()), Some(Edition { serial: 0, table: signed }));
 }
+
+#[test]
+fn the_table_of_sites_in_a_program_of_0_3_0_is_read() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../testing/samples/0.3.0/depot-1/depot");
+    let sites = Sites::read(&std::fs::read(path).unwrap()).unwrap();
+    assert!(sites.iter().any(|(_, site)| site.to_string().starts_with("main (depot.c:")));
+}
