@@ -10,4 +10,4 @@ The manual's author, a model, built the package of ecf1c936 from a fresh clone, 
 | `cordon wrap dpkg-buildpackage` on memcached | It built, passed its own tests, and was packed. The guide had not said that apt needs `deb-src` |
 | `agent.toml`, `operator.toml`, `service.toml`, an inventory, a card and a token, each saved in 10 to 27 other ways, as with a byte-order mark or Windows' line ends | Each was read correctly, or refused with its cause |
 
-One attack that the reference covers got no signature: behind a login, it sent back a whole result of `random`. It was `unreproduced` in a worker and in a forked child, and also when the live account was the throwaway one. The cause is not known.
+One attack that the reference seemed to cover got no signature: behind a login, it sent back a whole result of `random`. The same server with no `logins` got one. `recast` puts the throwaway login into the last client's input alone, which has no random values. The reference now states that limit.
