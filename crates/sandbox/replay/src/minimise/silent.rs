@@ -129,8 +129,8 @@ impl Search<'_> {
             trial.positions.insert(nth, at);
             trial
         };
-        let first = suspect.stretches[0].end - 1;
-        self.ask(1, &|_| in_two(kept, first, read.slice(first..)), Expected::All)?[0]
+        let middle = suspect.stretches[suspect.stretches.len() / 2].end - 1;
+        self.ask(1, &|_| in_two(kept, middle, read.slice(middle..)), Expected::All)?[0]
             .as_ref()
             .ok_or(GaveUp)?;
 
