@@ -69,6 +69,8 @@ struct Search<'a> {
     ending: Ending,
     /// What the latest replay that had the fault has shown.
     shown: Shown,
+    /// The positions of the reads that the server answered before they were joined to the next.
+    joined_requests: BTreeSet<usize>,
     /// The positions of the reads that have been overwritten.
     masked: BTreeSet<usize>,
     /// The made-up words that are in the draft.
@@ -160,6 +162,7 @@ fn find<'a>(
             role,
             optional_trials,
             shown,
+            joined_requests,
             masked,
             stand_ins,
             refused,
@@ -178,6 +181,7 @@ fn find<'a>(
             optional_trials,
             ending,
             shown,
+            joined_requests,
             masked,
             stand_ins,
             refused,
