@@ -198,22 +198,6 @@ impl Draft {
         }
     }
 
-    /// Also joins each of a client's reads of text to the next of those `kept`, as if it had not waited for the answer.
-    pub fn join_text(&mut self, kept: &[usize]) {
-        let is_text_read = |at: &usize| {
-            matches!(&self.events[*at], Event::Data { bytes, .. } if is_text(bytes))
-                && self.owners[*at].is_client()
-        };
-        let sends =
-            Vec::from_iter(kept.chunk_by(|one, next| self.sends[*one] == self.sends[*next]));
-        let texts = sends.chunk_by(|one, next| {
-            one.iter().chain(*next).all(is_text_read) && self.owners[one[0]] == self.owners[next[0]]
-        });
-        for reads in Vec::from_iter(texts.map(<[_]>::concat)) {
-            reads.iter().for_each(|at| self.sends[*at] = self.sends[reads[0]]);
-        }
-    }
-
     /// Also joins each read that ends inside a word, or inside one of several lines, to the next of those `kept`.
     pub fn join_cut_text(&mut self, kept: &[usize]) {
         let is_cut = |at: &usize, next: &usize| {

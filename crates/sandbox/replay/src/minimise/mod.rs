@@ -69,8 +69,6 @@ struct Search<'a> {
     ending: Ending,
     /// What the latest replay that had the fault has shown.
     shown: Shown,
-    /// The positions of the reads that the server answered before they were joined to the next.
-    joined_requests: BTreeSet<usize>,
     /// The positions of the reads that have been overwritten.
     masked: BTreeSet<usize>,
     /// The made-up words that are in the draft.
@@ -162,7 +160,6 @@ fn find<'a>(
             role,
             optional_trials,
             shown,
-            joined_requests,
             masked,
             stand_ins,
             refused,
@@ -181,7 +178,6 @@ fn find<'a>(
             optional_trials,
             ending,
             shown,
-            joined_requests,
             masked,
             stand_ins,
             refused,

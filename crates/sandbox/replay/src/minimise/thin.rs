@@ -20,8 +20,6 @@ use crate::sandbox::Ending;
 const OPTIONAL_REPLAYS_MAX: usize = 64;
 /// Joining fewer reads than this would not pay for its trial.
 const JOINED_READS_MIN: usize = 4;
-/// Requests that the server has answered are joined only if there are so many.
-const JOINED_REQUESTS_MIN: usize = 64;
 /// A read of filler is padding from this size on. It may stay untried in evidence of up to the next.
 const PADDING_BYTES_MIN: usize = 4 << 10;
 const PADDED_BYTES_MAX: usize = 1 << 20;
@@ -97,11 +95,6 @@ impl Search<'_> {
         // A server may take a request in dozens of reads, and a replay waits for it after each.
         let answered = self.shown.answered.clone();
         self.join_reads(kept, JOINED_READS_MIN, |it| it.join_unanswered(kept, &answered))?;
-        // Each of n requests has a trial, which would wait for the server n times.
-        let answered = self.shown.answered.clone();
-        if self.join_reads(kept, JOINED_REQUESTS_MIN, |it| it.join_text(kept))? {
-            self.joined_requests = answered;
-        }
         for step in [Self::overwrite_words, Self::mask] {
             if self.has_many_secrets(kept) {
                 self.optionally(|search| step(search, kept));
@@ -148,18 +141,18 @@ impl Search<'_> {
         kept: &[usize],
         saved_min: usize,
         join: impl FnOnce(&mut Draft),
-    ) -> Result<bool, GaveUp> {
+    ) -> Result<(), GaveUp> {
         let (sends, before) = (self.draft.sends.clone(), self.trial(kept).positions.len());
         let shown = self.shown.clone();
         join(&mut self.draft);
         let saves_enough = self.trial(kept).positions.len() + saved_min <= before;
-        let is_joined = saves_enough
+        if !(saves_enough
             && self.reproduces(kept, Expected::All)?
-            && self.shown.overrun_bytes >= shown.overrun_bytes;
-        if !is_joined {
+            && self.shown.overrun_bytes >= shown.overrun_bytes)
+        {
             (self.draft.sends, self.shown) = (sends, shown);
         }
-        Ok(is_joined)
+        Ok(())
     }
 
     /// Most of the remaining replays lack the fault. If that comes before the clients leave, they need not wait for it.
@@ -263,9 +256,7 @@ impl Search<'_> {
         let goes_on = |at: &usize, next: &usize| {
             self.draft.owners[*next].is_back_end()
                 || matches!(self.draft.events[*next], Event::Random { .. })
-                || (self.draft.runs_on(*at, *next)
-                    && !self.shown.answered.contains(at)
-                    && !self.joined_requests.contains(at))
+                || (self.draft.runs_on(*at, *next) && !self.shown.answered.contains(at))
         };
         self.droppable(kept).chunk_by(goes_on).map(<[_]>::to_vec).collect()
     }
