@@ -28,6 +28,8 @@ const GREETING_READS_MAX: usize = 4;
 const COSTLY_EVENTS_MAX: usize = 2;
 /// The most joined events that are replayed one by one, to learn where their requests end.
 const PARTED_EVENTS_MAX: usize = 4096;
+/// So many events take tens of milliseconds to replay one by one.
+const SLOW_EVENTS_MIN: usize = 256;
 
 type Found = Result<Option<Kept>, GaveUp>;
 
@@ -162,6 +164,10 @@ impl Search<'_> {
         // A witness's budget grows with the bytes, and may not cover an event for each.
         if kept.len() > QUIET_EVENTS_MAX {
             manners.swap(0, 1);
+        }
+        // If the fault comes with these joined, they are played one by one only once, to learn where requests end.
+        if (SLOW_EVENTS_MIN..=PARTED_EVENTS_MAX).contains(&kept.len()) {
+            manners[..3].rotate_right(1);
         }
         let mut lengths = BTreeSet::new();
         for manner in manners {
