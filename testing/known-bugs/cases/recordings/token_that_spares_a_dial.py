@@ -24,8 +24,8 @@ static void serve(int client) {
     if ((KNOWS || ADMITS) && strchr(line, '!')) plain_bug(line);
 }
 """
-TOKEN = b"Zq8xK3vPw9Lm2TcR"
-HASH = sum(byte * 33**at for at, byte in enumerate(reversed(TOKEN))) % 2**32
+TOKEN, PIN = b"Zq8xK3vPw9Lm2TcR", b"481103"
+DIALS, LOOKS = "asks_helper()", '!access("/srv/guests", R_OK)'
 
 
 def evidence(name, knows, admits, word):
@@ -37,6 +37,13 @@ def evidence(name, knows, admits, word):
 @fixed_bug("verdict-540")
 def case():
     header = b"Authorization"
-    assert header in evidence("proxy", '!memcmp(line, "Authorization", 13)', "asks_helper()", header)
-    for name, admits in ("dials", "asks_helper()"), ("looks", '!access("/srv/guests", R_OK)'):
-        expect(TOKEN not in evidence(name, f"hash == {HASH}u", admits, TOKEN), f"the token stays on a host that {name}")
+    assert header in evidence("proxy", '!memcmp(line, "Authorization", 13)', DIALS, header)
+    ways = {
+        "dials": (TOKEN, "0", DIALS),
+        "looks": (TOKEN, "0", LOOKS),
+        "looks-again": (TOKEN, LOOKS, LOOKS),
+        "takes-a-pin": (PIN, "0", DIALS),
+    }
+    for name, (word, first, admits) in ways.items():
+        known = sum(byte * 33**at for at, byte in enumerate(reversed(word))) % 2**32
+        expect(word not in evidence(name, f"({first}, hash == {known}u)", admits, word), f"no leak if it {name}")

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::binary::is_made_up;
 use super::mask::SECRET_BYTES_MIN;
 use super::overwrite::Patch;
 use super::replays::Doubt;
@@ -17,10 +16,13 @@ use crate::sandbox::Wants;
 /// A proxy dials for each request that has no fault, so all that its attacker needs is in doubt. That is withheld only if
 /// it has a value of so many bytes.
 const VALUE_BYTES_MIN: usize = 6;
+/// A byte that is repeated counts only so often, since a long run is filler.
+const REPEATS_MAX: usize = 3;
 
-/// Repeats and stand-ins tell nothing.
+/// The zeroes and ones in binary data are its framing, or stand-ins.
 fn is_value(bytes: &[u8]) -> bool {
-    bytes.chunk_by(u8::eq).filter(|it| !is_made_up(it)).count() >= VALUE_BYTES_MIN
+    let runs = bytes.chunk_by(u8::eq).filter(|it| it[0] > 1);
+    runs.map(|it| it.len().min(REPEATS_MAX)).sum::<usize>() >= VALUE_BYTES_MIN
 }
 
 impl Search<'_> {

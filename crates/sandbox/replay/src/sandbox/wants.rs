@@ -4,31 +4,45 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use cordon_native::Transcript;
 
-use super::lacks::{BACK_END, Lack, at_least, names_a_thread};
+use super::lacks::{BACK_END, Lack, names_a_thread};
 use super::player::lingering;
 use super::watch::Watch;
 use super::{BENIGN_PROCESSOR, Sandbox};
+
+/// A replay with so many misses may have had any other too.
+const MISSES_MAX: usize = 128;
 
 /// What a real machine might have given a replay: a helper's answer, a system call or a file.
 #[derive(Clone, Default)]
 pub struct Wants {
     /// Whether it wanted an answer or a call as soon as it had its input. Later on, that may be a timer's doing.
     pub is_prompt: bool,
-    /// A hash of each thing's name.
+    /// A hash of a thing's name for each time that it was missed.
     things: Box<[u64]>,
+}
+
+fn hash(name: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(name)
+}
+
+/// Adds a miss to those that a replay has had.
+pub(super) fn note_miss(misses: &mut Vec<u64>, name: &str, lack: Lack) {
+    let counts = lack == Lack::BackEnd || (lack >= Lack::Asked && !names_a_thread(name));
+    misses.extend((counts && misses.len() < MISSES_MAX).then(|| hash(name)));
 }
 
 impl Wants {
     pub(super) fn note(&mut self, watch: &Watch) {
-        let files = at_least(&watch.heard.lacks, Lack::Asked);
-        let files = files.into_iter().filter(|it| !names_a_thread(it));
-        let names = files.chain(wants_answer(watch).then_some(BACK_END));
-        self.things =
-            names.map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it)).collect();
+        let answer = wants_answer(watch).then(|| hash(BACK_END));
+        self.things = watch.heard.misses.iter().copied().chain(answer).collect();
     }
 
+    /// Whether it has missed something more often than is `usual`.
     pub fn go_beyond(&self, usual: &Self) -> bool {
-        self.is_prompt || self.things.iter().any(|it| !usual.things.contains(it))
+        let times = |wants: &Self, thing| wants.things.iter().filter(|it| *it == thing).count();
+        self.is_prompt
+            || self.things.len() >= MISSES_MAX
+            || self.things.iter().any(|it| times(self, it) > times(usual, it))
     }
 
     pub fn and(&self, other: Self) -> Self {

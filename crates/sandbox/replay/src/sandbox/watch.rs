@@ -17,6 +17,7 @@ use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::stacks::Stacks;
 use super::tasks::{Tasks, Usage, own_time};
+use super::wants;
 use super::wire::{
     Answer, CAN_REWIND, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_REAL_TLS, HAS_SESSIONS,
     HAS_UNKNOWN, Kind, Message, NEEDS_FREE_NAME, REFUSED_BY_HOST, Word, World,
@@ -137,6 +138,8 @@ pub struct Heard {
     pub unknown_paths: BTreeSet<String>,
     /// The same for a server, whose replay goes on.
     pub lacks: Lacks,
+    /// What [`wants::note_miss`] has noted.
+    pub misses: Vec<u64>,
     /// The first names that an input needed to be free, although a real machine may have them.
     pub new_names: Vec<String>,
     pub exit_status: Option<i32>,
@@ -536,6 +539,9 @@ impl Watch {
             }
             (Kind::Missing, _) if self.harness.is_none() => {
                 if let Some(lack) = self.known_folders.weigh(&text, trusted, number) {
+                    if !trusted {
+                        wants::note_miss(&mut self.heard.misses, &text, lack);
+                    }
                     lacks::note(&mut self.heard.lacks, text, lack);
                 }
             }
