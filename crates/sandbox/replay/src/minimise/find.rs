@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_native::Clock;
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Manner, Owner};
-use super::replays::{Outcome, Shown, Trial};
+use super::replays::{Outcome, Shown};
 use super::scout::Expected;
 use super::{GaveUp, Search};
 
@@ -30,8 +30,6 @@ const COSTLY_EVENTS_MAX: usize = 2;
 const PARTED_EVENTS_MAX: usize = 4096;
 /// So many events take tens of milliseconds to replay one by one.
 const SLOW_EVENTS_MIN: usize = 256;
-/// A tail of up to so many events is played before the search knows whether a shorter one will do.
-const AHEAD_EVENTS_MAX: usize = 80;
 
 type Found = Result<Option<Kept>, GaveUp>;
 
@@ -117,20 +115,7 @@ impl Search<'_> {
         if is_one_burst && events.len() <= BURST_EVENTS_MAX {
             choices.rotate_right(1);
         }
-        // Most faults come with the first. The other tails are many, and quick.
-        let (first, others) = choices.split_at(1);
-        if let Some(kept) = self.find_manner(first[0].clone())? {
-            return Ok(Some(kept));
-        }
-        let quick = others.iter().filter(|it| it.len() <= AHEAD_EVENTS_MAX);
-        let mut trials = Vec::new();
-        for kept in quick.map(|it| self.draft.after_start_up(it.clone())).collect::<Vec<_>>() {
-            trials.extend(self.in_each_manner(&kept).into_iter().map(|it| it.1));
-        }
-        if trials.len() > 1 {
-            self.replays.play_ahead(&trials);
-        }
-        first_found(others, |kept| self.find_manner(kept.clone()))
+        first_found(choices, |kept| self.find_manner(kept))
     }
 
     /// A session may need each connection that it has asked for, as for FTP transfers. Earlier clients, or the time
@@ -171,8 +156,9 @@ impl Search<'_> {
         first_found(choices, |kept| self.find_manner(kept))
     }
 
-    /// The trial of these events in each manner that makes a difference to them.
-    fn in_each_manner(&mut self, kept: &[usize]) -> Vec<(Manner, Trial)> {
+    /// Tries these events in each manner that makes a difference to them.
+    fn find_manner(&mut self, kept: Kept) -> Found {
+        let mut kept = self.draft.after_start_up(kept);
         let mut manners =
             [Manner::AsRead, Manner::FullReadsJoined, Manner::Joined, Manner::Ticking];
         // A witness's budget grows with the bytes, and may not cover an event for each.
@@ -183,20 +169,13 @@ impl Search<'_> {
         if (SLOW_EVENTS_MIN..=PARTED_EVENTS_MAX).contains(&kept.len()) {
             manners[..3].rotate_right(1);
         }
-        let (mut lengths, mut trials) = (BTreeSet::new(), Vec::new());
+        let mut lengths = BTreeSet::new();
         for manner in manners {
             self.draft.set_manner(manner);
-            let trial = self.trial(kept);
-            trials.extend(lengths.insert(trial.positions.len()).then_some((manner, trial)));
-        }
-        trials
-    }
-
-    fn find_manner(&mut self, kept: Kept) -> Found {
-        let mut kept = self.draft.after_start_up(kept);
-        for (manner, trial) in self.in_each_manner(&kept) {
-            if let Outcome::Reproduced(Shown { last, .. }) = self.play(&trial)? {
-                self.draft.set_manner(manner);
+            let trial = self.trial(&kept);
+            if lengths.insert(trial.positions.len())
+                && let Outcome::Reproduced(Shown { last, .. }) = self.play(&trial)?
+            {
                 kept.retain(|at| *at <= last);
                 if matches!(manner, Manner::FullReadsJoined | Manner::Joined) {
                     self.part_requests(&kept, manner)?;

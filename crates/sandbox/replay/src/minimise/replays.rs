@@ -3,9 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::thread::{Builder, Scope};
+use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, Class, Fault, Transcript, Verdict};
@@ -14,7 +14,7 @@ use super::GaveUp;
 use super::draft::Kept;
 use super::players::{Done, Job, Players, Purpose};
 use crate::Sandbox;
-use crate::sandbox::{Ending, Opening, Played, Progress, Rewinders, SEARCH_CORES, TrialKey, Wants};
+use crate::sandbox::{Ending, Opening, Played, Progress, Rewinders, TrialKey, Wants};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
@@ -156,11 +156,14 @@ impl<'a> Replays<'a> {
     /// Plays a trial in no rewinder, and cuts it short at the deadline.
     pub fn play(&self, trial: &Trial, deadline: Instant) -> Result<Outcome, GaveUp> {
         let cpu = time_left(deadline)?.min(REPLAY_PROCESSOR_MAX);
-        if let Some(played) = self.earlier_miss(trial) {
+        // A patient search begins with the trials of the hasty one.
+        let earlier = self.sandbox.trials().get(trial.key());
+        if let Some(played) = earlier.filter(|it| !it.may_be_rewound && has_no_fault(it)) {
             return self.judge(played, trial);
         }
         self.count_round();
-        let done = self.first_job(trial, cpu).play(self.sandbox, None);
+        let purpose = if self.trusts_rewinding() { Purpose::First } else { Purpose::Wanted };
+        let done = Job { cpu, ..self.job(trial, purpose) }.play(self.sandbox, None);
         let played = done.played.clone();
         if has_no_fault(&played) {
             self.keep(done)
@@ -171,36 +174,6 @@ impl<'a> Replays<'a> {
             Outcome::ExhaustedAt(_) if cpu < REPLAY_PROCESSOR_MAX => Err(GaveUp),
             outcome => Ok(outcome),
         }
-    }
-
-    /// Plays these on all the cores, so that [`Self::play`] need not wait for those that have no fault.
-    pub fn play_ahead(&self, trials: &[Trial]) {
-        let new = trials.iter().filter(|it| self.earlier_miss(it).is_none());
-        let jobs =
-            Mutex::new(Vec::from_iter(new.map(|it| self.first_job(it, GUESS_PROCESSOR_MIN))));
-        let (sandbox, next) = (self.sandbox, || jobs.lock().ok()?.pop());
-        let work = || Vec::from_iter(std::iter::from_fn(next).map(|it| it.play(sandbox, None)));
-        self.count_round();
-        sandbox.keep_forks_ready(*SEARCH_CORES);
-        let all = std::thread::scope(|scope| {
-            let threads = (1..*SEARCH_CORES).flat_map(|_| Builder::new().spawn_scoped(scope, work));
-            let (threads, own) = (Vec::from_iter(threads), work());
-            Vec::from_iter(threads.into_iter().flat_map(|it| it.join()).flatten().chain(own))
-        });
-        sandbox.keep_forks_ready(1);
-        all.into_iter()
-            .filter(|it| it.had_room && has_no_fault(&it.played))
-            .for_each(|it| self.keep(it));
-    }
-
-    /// A patient search begins with the trials of the hasty one.
-    fn earlier_miss(&self, trial: &Trial) -> Option<Played> {
-        self.sandbox.trials().get(trial.key()).filter(|it| !it.may_be_rewound && has_no_fault(it))
-    }
-
-    fn first_job(&self, trial: &Trial, cpu: Duration) -> Job {
-        let purpose = if self.trusts_rewinding() { Purpose::First } else { Purpose::Wanted };
-        Job { cpu, ..self.job(trial, purpose) }
     }
 
     /// Returns what each of `count` trials has shown, and plays those that have not been played lately. It ends early if
