@@ -139,6 +139,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-381 | [`accept` never times out in the sandbox](accept-times-out.md) |
 | verdict-382 | [Evidence holds another client's value if the server checks its form](value-of-a-checked-form.md) |
 | verdict-530 | [Evidence holds a silent request that has a checksum](silent-request-with-a-checksum.md) |
+| verdict-540 | [Evidence holds a token whose stand-in turns the server to a helper](token-that-spares-a-dial.md) |
 | verdict-450 | [An attack gets no signature if its request calls `shm_open` or `sem_open`](request-opens-shared-memory.md) |
 | verdict-451 | [A harmless request is `unchecked` if it calls `stat` on its log, or `realpath` on a missing path](harmless-look-at-a-missing-path.md) |
 
@@ -885,7 +886,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-530 | [A library's signed bug could still kill another service](../decisions/shared-libraries.md) |
 | sandbox-501 | [A replay's `kill` could fail with `EINTR`](interrupted-consent.md) |
 | verdict-531, verdict-532 | [Evidence holds a value behind a long tag, or one whose stand-in is slow](secret-that-counts-as-needed.md) |
-| verdict-540 | [Evidence holds a token whose stand-in turns the server to a helper](token-that-spares-a-dial.md) |
 | verdict-541 | [Evidence holds a spare field of an attack that needs thousands of bytes](field-among-thousands.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |

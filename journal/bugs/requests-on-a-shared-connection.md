@@ -18,4 +18,4 @@ Limits by count alone were built first. An attack of 1 KB with a checksum then t
 
 **Tests.** `other_requests_among_the_many_reads_of_an_attack_go`, `padding_of_many_different_reads_is_overwritten`, `a_request_goes_though_it_shares_a_read_with_the_attack`, `a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack` and the expected failure, in `minimising.rs` of `cordon-replay`. The case `secret_beside_a_slow_attack.py`.
 
-**Since 0.4.0.** The limits on words, replays and rows are gone, and [each part that stays is tried against the final evidence](../decisions/search-in-rounds.md). Words of one or two letters still stay, as do three bytes in a row of a word or a long request, and [a short token that spares a dial](token-that-spares-a-dial.md). The expected failure now shows the first.
+**Since 0.4.0.** The limits on words, replays and rows are gone, and [each part that stays is tried against the final evidence](../decisions/search-in-rounds.md). Words of one or two letters still stay, as do three bytes in a row of a word or a long request. The expected failure now shows the first.

@@ -15,7 +15,7 @@ The new programs were debug builds. They had four cores of a machine whose load 
 | A value that follows a needed tag still left the host if its form refuses `0`: 16 of 70 random cases, where the control had 44 | Before 10f9e236 | Fixed in 4882406b: none of 270 on fresh seeds |
 | One datacenter's lying warm witnesses make all its lone detectors take 1.6 to 2.1 s | 1ad306d8. Before, they could delay one detector to 1.2 s | **Open,** under [network-6](../bugs/liars-candidates-go-first.md#warm-witnesses-that-lie) |
 | A secret inside an attack that needs 1,500 binary fields left the host: 1 of 72 random cases, and 1 of 68 in the control | Before 10f9e236 | Fixed later, as [verdict-541](../bugs/field-among-thousands.md). [`secrets/run`](../../testing/trials/secrets/run) showed it now and then |
-| A token stays if any other makes the server dial its own helper, which the sandbox refuses | Before 10f9e236 | Fixed later, as [verdict-540](../bugs/token-that-spares-a-dial.md) |
+| A token stays if any other makes the server dial its own helper, which the sandbox refuses | Before 10f9e236 | Fixed later in this shape, as [verdict-540](../bugs/token-that-spares-a-dial.md) |
 | A lent signature would have outlived its lender's build only on hosts that remembered it | Found by reading, before it landed | That rule was dropped |
 
 The tester ran each fix against its find, and those for the leaks and the hang again at 4e941f34. The three defaults had passed six real test suites, and each failed a program of a few lines.

@@ -146,6 +146,7 @@ ROWS_OF = {
     "undo-380": "S4",
     "verdict-382": "S11",
     "verdict-530": "S11",
+    "verdict-540": "S11",
     "cc-382": "S1",
     "clients-380": "S7",
     "clients-382": "S7",
