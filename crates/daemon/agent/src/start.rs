@@ -40,7 +40,7 @@ use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
 use crate::locks::lock_mutex;
 use crate::monitoring::event_log::{self, EventLog};
-use crate::monitoring::log_writer::{LogWriter, without_waiting};
+use crate::monitoring::log_writer::{self, LogWriter};
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
 use crate::monitoring::systemd::{self, Watchdog};
@@ -74,12 +74,12 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         lock_mutex(&agent.sandboxes).is_unsupported = true;
     }
     let mut watchdog = systemd::announce_start(agent.workers.clone());
-    let outcome = without_waiting(|| {
-        engine.run(|_| {
-            watchdog.iter_mut().for_each(Watchdog::on_turn);
-            false
-        })
+    log_writer::set_may_wait(false);
+    let outcome = engine.run(|_| {
+        watchdog.iter_mut().for_each(Watchdog::on_turn);
+        false
     });
+    log_writer::set_may_wait(true);
     // Every file is looked at again, since one may have been deleted.
     agent.servers.review();
     if let Err(error) = servers::tables::save(&agent) {
@@ -291,6 +291,7 @@ fn forged_log_advice(config: &Config) -> String {
 
 /// Sends log messages to standard error, as one line of JSON each.
 pub fn start_logging() {
+    log_writer::set_may_wait(true);
     let ours =
         tracing_subscriber::filter::Targets::new().with_target("cordon", tracing::Level::INFO);
     let writer = LogWriter::new(io::stderr());

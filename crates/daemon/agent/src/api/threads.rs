@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::limits::{API_THREADS_MAX_DEFAULT, CONNECTIONS_PER_API_THREAD};
-use crate::monitoring::log_writer::without_waiting;
 use crate::niceness::stay_alert;
 
 pub(crate) struct ApiThreads {
@@ -40,7 +39,7 @@ fn run_on(
     let (sender, receiver) = std::sync::mpsc::channel::<Runtime>();
     let serve = move || {
         stay_alert();
-        receiver.recv().map(|runtime| without_waiting(|| runtime.block_on(work)))
+        receiver.recv().map(|runtime| runtime.block_on(work))
     };
     if let Err(error) = thread.spawn(serve) {
         runtime.shutdown_background();

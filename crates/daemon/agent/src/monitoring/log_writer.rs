@@ -3,8 +3,8 @@
 //! The engine logs while it holds the protocol's lock, so a full pipe must not stop it. A line that
 //! cannot be written at once waits in a bounded queue, for a thread that exists only meanwhile.
 //!
-//! A file always seems writable, and yet a write to it can wait for the disk. So the threads that
-//! [must not wait](without_waiting) leave all their lines to that thread, if the log is a file.
+//! A file always seems writable, and yet a write to it can wait for the disk. So if the log is a file, every
+//! thread leaves its lines to that one, unless it [may wait](set_may_wait).
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -21,14 +21,11 @@ use crate::locks::lock_mutex;
 /// A pipe or a socket that is writable takes this many bytes without blocking.
 const PIPE_BUF: usize = 4096;
 
-thread_local!(static MAY_WAIT_FOR_DISK: Cell<bool> = const { Cell::new(true) });
+thread_local!(static MAY_WAIT_FOR_DISK: Cell<bool> = const { Cell::new(false) });
 
-/// Runs `work`, none of whose log lines will wait for a disk.
-pub(crate) fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
-    let before = MAY_WAIT_FOR_DISK.replace(false);
-    let outcome = work();
-    MAY_WAIT_FOR_DISK.set(before);
-    outcome
+/// A thread that may wait writes its own lines to a file, and all earlier ones. So none is lost if the process then ends.
+pub(crate) fn set_may_wait(may_wait: bool) {
+    MAY_WAIT_FOR_DISK.set(may_wait);
 }
 
 /// Each call of `write` must be one whole line.
@@ -140,15 +137,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_thread_that_must_not_wait_leaves_a_file_to_another_and_lines_keep_their_order() {
+    fn by_default_a_thread_leaves_a_file_to_another_and_lines_keep_their_order() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let written = || std::fs::read_to_string(file.path()).unwrap();
         let mut writer = LogWriter::new(file.reopen().unwrap());
         let shared = writer.0.clone();
         let stuck_write = lock_mutex(&shared.draining);
-        without_waiting(|| writer.write_all(b"not ready\n")).unwrap();
+        writer.write_all(b"not ready\n").unwrap();
         assert_eq!(written(), "");
         drop(stuck_write);
+        set_may_wait(true);
         writer.write_all(b"stopped\n").unwrap();
         assert_eq!(written(), "not ready\nstopped\n");
     }
