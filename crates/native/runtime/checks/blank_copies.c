@@ -17,11 +17,12 @@ static const char *end_of_own_bytes(const struct object *source) {
 
 void cordon_copy_own_bytes(char *to, const char *from, size_t bytes, const struct object *source) {
     /* A reply is often copied in parts, and a later part starts in some other object, which then gets the blame. */
-    static __thread const char *last_end;
-    const bool continues = from == last_end && from != source->start;
+    static __thread const char *last_end, *last_source;
+    const bool continues = from == last_end && from != source->start && source->start != last_source;
     const char *start = from > source->start ? from : source->start, *end = end_of_own_bytes(source);
     const size_t skipped = smaller(start - from, bytes), own = !continues && start < end ? smaller(end - start, bytes - skipped) : 0;
     last_end = from + bytes;
+    if (!continues) last_source = source->start;
     cordon_undo_save(to, bytes);
     if (own) memmove(to + skipped, from + skipped, own);
     memset(to, 0, skipped);

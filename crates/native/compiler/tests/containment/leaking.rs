@@ -142,6 +142,7 @@ fn a_copy_past_its_source_goes_ahead_only_if_that_can_grow() {
 #[test]
 fn a_copy_past_its_source_that_goes_ahead_unsigned_shows_no_other_block() {
     assert_eq!(Server::start(&NOTES, &[]).connect().ask("unsigned"), "200 0");
+    assert_eq!(Server::start(&NOTES, &[]).connect().ask("given up"), "1000");
 }
 
 #[test]

@@ -193,6 +193,19 @@ __attribute__((noinline)) static int copy_unsigned(char *reply) {
     return sprintf(reply, "%d %d\n", own, others);
 }
 
+/* Copies what a shrunk block has given up, in two parts, while no signature comes. Says how many bytes are still there. */
+__attribute__((noinline)) static int copy_shrunk(char *reply) {
+    static char copy[1001];
+    static volatile size_t half = 500;
+    char *volatile block = memset(malloc(4000), 'o', 4000);
+    block = realloc(block, 3000);
+    rig_is_late = true;
+    memcpy(copy, block + 3000, half);
+    memcpy(copy + half, block + 3000 + half, half);
+    rig_is_late = false;
+    return sprintf(reply, "%zu\n", strlen(copy));
+}
+
 /* The first free comes while nothing is watched, so the block is in no quarantine. */
 __attribute__((noinline)) static int free_twice(char *reply) {
     cordon_arm(NULL, 0, false);
@@ -252,6 +265,7 @@ static size_t answer(const char *request, char *reply) {
     if (*request == 'r') return (size_t)release_twice(request + 1, reply);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
     if (*request == 'u') return (size_t)copy_unsigned(reply);
+    if (*request == 'g') return (size_t)copy_shrunk(reply);
     if (*request == 'd') return (size_t)discard_twice(reply);
     if (*request == 'e') return (size_t)empty_twice(reply);
     if (*request == 'f') return (size_t)free_twice(reply);
