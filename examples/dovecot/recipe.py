@@ -18,6 +18,7 @@ wire = prepare.load(Path(__file__).with_name("inputs.py"))
 PACKAGES = ["dovecot"]
 PROTECTED_TOOLS = ["automake", "bison", "flex", "gettext", "libssl-dev", "libtool", "pkg-config"]
 PROTECTED_BUILD = r"""
+case $CC in *-fsanitize=*) ;; *) CC="$CC -fcordon-end-workers=now" ;; esac
 autoreconf -fi
 ./configure --prefix=$PWD/installed --with-ssl=openssl --disable-static --disable-hardening \
     --without-{bzlib,docs,icu,libcap,libunwind,lz4,lzma,pam,sodium,stemmer,systemd,textcat,zlib,zstd} CFLAGS=-O2

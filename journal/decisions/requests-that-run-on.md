@@ -69,6 +69,7 @@ It is no default, for the reason above: a request that cannot be undone has by t
 |---|---|---|
 | Exim | 800 of 800 | 0 of 800 |
 | Postfix | 28 of 28, in a trial | 0 of 800 |
+| Dovecot | 595 of 800 | 0 of 800 |
 | PHP-FPM's script | 14 of 14, in a trial | 0 of 200 |
 
 We got two things wrong on the way.
@@ -76,11 +77,7 @@ We got two things wrong on the way.
 - **The client is not always the last thing read.** `smtpd` asks other programs between a command and its fault, and so was never ended. The rule now looks for the process's only client.
 - **Status 86 made it worse.** Postfix's master stops starting a service if a worker fails on its first job, for a minute by default. Even with 1 s, other clients lost 544 of 20,000 requests. A worker that accepts its own clients now ends with 0, and none was lost. One that was forked for a job keeps 86, since its parent could take 0 for success.
 
-Dovecot's attacks still run on when they share a write with another command, 595 of 800, and its log shows those sessions going on to their `LOGOUT`. We did not try the option there.
-
 Each attack now costs a new process. An ended `cleanup` probably leaves its unfinished file in the queue, as a crash would.
-
-A hook does not help here even where it fits, since a block is enlarged before the hook is asked to give up work that cannot be undone. Asking first would need a new contract, because today's hooks may clear up before they refuse.
 
 ## A null pointer in a teardown
 
@@ -107,7 +104,7 @@ A server could stop such a request once its own agent has reproduced the fault, 
 ## A long read that outlasts its hold
 
 The hold cannot be longer, since a stuck agent may stall a server for only 1 s. The read cannot be stopped, since a legitimate request may make it, and only the committee can say. So it goes ahead, but a `memcpy` then gets zeros for all that lies outside its source.
-Such zeros were [wrong for a stopped read](../bugs/running-on-zeros.md), which can be refused instead. Here the only other choice is a neighbour's bytes. A copy that is itself a fault, and starts where the last one ended, gets only zeros, since Redis copies a reply in parts.
+Such zeros were [wrong for a stopped read](../bugs/running-on-zeros.md), which can be refused instead. Here the only other choice is a neighbour's bytes. A copy that is itself a fault, and starts in another object where the last one ended, gets only zeros, since Redis copies a reply in parts.
 
 With the other agents paused, so that no second signature could come, two such variants each drew a reply of 80 KB from a Redis that held marked values. One reply had 78 of the marks before, and neither had any after.
 
