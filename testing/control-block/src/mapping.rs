@@ -22,7 +22,7 @@ impl Mapping {
     /// shares the page wait too. On a full machine that stops their engines for seconds.
     pub fn create(path: &Path, bytes: usize, outlast: bool) -> io::Result<Self> {
         _ = fs::remove_file(path);
-        let file = if outlast || std::env::var_os("CORDON_TRIAL_MAP").is_some() {
+        let file = if outlast {
             File::create_new(path)?
         } else {
             let file = File::from(memfd_create("cordon-lab", MemfdFlags::CLOEXEC)?);

@@ -75,7 +75,6 @@ mod seals;
 mod servers;
 mod shared;
 mod start;
-mod trial;
 mod workers;
 
 pub use clock::wall_clock;

@@ -67,14 +67,6 @@ pub fn found(
     let is_large = scenario.hosts >= LARGE_FLEET;
     let cached_at = is_large.then(|| load().map(|_| Instant::now())).transpose()?;
     operator::configure(layout, &common, &operator)?;
-    if let Some(fast) = std::env::var_os("CORDON_TRIAL_MEMBERS") {
-        fs::create_dir_all(super::layout::homes(&layout.dir))?;
-        for host in Chain::new(Arc::new(load()?), Arc::new(Ed25519)).committee().hosts() {
-            let home = std::path::Path::new(&fast).join(host.0.to_string());
-            fs::create_dir_all(&home)?;
-            std::os::unix::fs::symlink(home, layout.home(host.0))?;
-        }
-    }
     layout.local().into_par_iter().try_for_each(|host| {
         let (folder, (identity, first_term)) = (layout.home(host).join("keys"), keys(host));
         // After a power cut the host has its keys already.

@@ -192,7 +192,6 @@ impl Machine {
     /// This machine's share of a fleet-wide sample of `count` hosts.
     fn share(&self, count: usize, outbreak: u32) -> usize {
         let layout = &self.fleet.layout;
-        let count = if std::env::var_os("CORDON_TRIAL_FEW_PROBES").is_some() { 0 } else { count };
         share(count, layout.machines() as usize, (layout.place + outbreak) as usize)
     }
 

@@ -17,7 +17,7 @@ impl Writer {
 
     pub(super) fn run(&self, niceness: i32, job: impl FnOnce() + Send + 'static) {
         let job = move || {
-            set_niceness(niceness.min(crate::trial::get(5)));
+            set_niceness(niceness);
             job()
         };
         self.0.send(Box::new(job)).expect("the thread lasts as long as its queue");

@@ -20,7 +20,6 @@ pub(crate) fn path(file: &Path) -> PathBuf {
 }
 
 pub(crate) fn write(file: &Path, bytes: &[u8]) -> io::Result<()> {
-    crate::trial::raise();
     let copy = create(&path(file), false)?;
     copy.write_all_at(bytes, 0)?;
     copy.set_len(bytes.len() as u64)

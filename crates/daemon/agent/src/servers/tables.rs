@@ -215,7 +215,7 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
         let mut has_warned = false;
         loop {
             let shared = agent.clone();
-            let Some(Err(error)) = lane.turn().await.run(move || { crate::trial::raise(); save(&shared) }).await else {
+            let Some(Err(error)) = lane.turn().await.run(move || save(&shared)).await else {
                 break;
             };
             if !std::mem::replace(&mut has_warned, true) {

@@ -33,7 +33,7 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
             return;
         }
         let shared = agent.clone();
-        let note_each = move || { crate::trial::raise();
+        let note_each = move || {
             for error in services.into_iter().filter_map(|it| note(&shared, it).err()) {
                 tracing::warn!(%error, "cannot note a revocation for servers that start without an agent");
             }
