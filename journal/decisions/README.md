@@ -42,6 +42,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [What a signature costs a host](what-a-signature-costs.md): wake-ups outweigh the checks, and shorter gaps in a burst are worse.
 - [A late pulse on a busy machine](lateness-makes-no-work.md): late timers buy peers time, first grafts are short, and the flood has three widths. *Superseded.*
 - [Fewer wake-ups for a signature](fewer-wake-ups.md): they are halved, and three quarters of the cost is on the engine's thread.
+- [The engine waits for no disk and no check](engine-waits-for-nobody.md): three waits that stopped hosts of a full machine for seconds, and why yielding stays.
 - [Crowded machines repair more slowly](crowded-machines.md): repair slows down with a host's own delay, the roster is hashed once for each machine, and the lab can starve hosts.
 - [Leaves only listen](leaves-only-listen.md): branches send the spare copies, and repair counts no time that a host has waited for a core.
 - [A host remembers its lateness](remembering-lateness.md): a host that keeps waiting for a core allows its parent as long, and floods no neighbours.
