@@ -152,6 +152,10 @@ impl Link {
             eprintln!("place {place} was refused: {reason}");
             return wire.send(Down::Refused(reason.into())).await;
         }
+        // Only an earlier run can have given it those events. The refusal ends it, and its hosts.
+        if is_new && events > 0 {
+            return wire.send(Down::Refused("place 0 has begun another run".into())).await;
+        }
         let Peer { lines, connection, .. } = {
             let peer = &mut self.peers.lock()[place];
             // Admit a restarted machine only after a silence that the coordinator must have
@@ -305,5 +309,25 @@ impl Follower<'_> {
             self.setting = Some((now, best));
             self.link.missed.get_or_init(|| events_given);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_machine_that_is_still_in_an_earlier_run_cannot_join_this_one() -> Result<()> {
+        let history = tempfile::NamedTempFile::new()?;
+        let link = Link::new(Recorder::create(history.path(), 0)?, 2, "same".into());
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        for (life, events, is_welcome) in [(1, 7, false), (2, 0, true)] {
+            let mut wire = Wire::new(TcpStream::connect(listener.local_addr()?).await?)?;
+            wire.send(Up::Hello { place: 1, fingerprint: "same".into(), life, events }).await?;
+            let serve = link.serve_connection(Wire::new(listener.accept().await?.0)?);
+            let (_, answer) = tokio::join!(serve, async move { wire.receive::<Down>().await });
+            assert_eq!(matches!(answer?, Down::Welcome { .. }), is_welcome);
+        }
+        Ok(())
     }
 }
