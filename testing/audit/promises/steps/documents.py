@@ -25,7 +25,8 @@ async def no_liars_in_production(t):
 
 async def guides(t):
     await passes(t, "complete", *TRANSCRIPTS, "--no-run")
-    for rows, test in ("D82", "the_quick_start"), ("D69 D82", "the_operating_guide"):
+    others = (("D82", test) for test in ("the_quick_start", "the_guide_to_servers", "the_page_on_backup_and_recovery"))
+    for rows, test in ("D69 D82", "the_operating_guide"), *others:
         said = await passes(t, rows, *ISOLATED, *TRANSCRIPTS, test)
         t.expect("complete", "running 1 test" in said, f"there is no test {test}")
 
