@@ -22,8 +22,11 @@ Our first version took the earliest range that could go. That ran from the greet
 
 **Cost.** A needed binary value of eight bytes costs about 400 trials. A server that cannot take a request in two reads gets no signature for a long attack behind a checksum.
 
-**What is left.** Both of these need a request that repeating does not find.
+**The tester's next try** had 110 random framings, and six leaked. Three had a header of 24 bytes, where we had looked 16 from the stretch. A request may now also begin or end within three bytes of any needed byte that is up to 64 from it.
 
+**What is left.** The last two need a request that repeating does not find.
+
+- The tester's other three, with bodies of six to eight bytes. A stretch must have six needed bytes that are no control characters, since any handshake has that many lengths and tags in a row.
 - A long stretch, if the server checks no request before it has the last. That looks the same as one request with a checksum, and to report nothing would leave all of those unsigned.
 - A request with no six bytes in a row but words that the build has. Without that exception, a query's keywords would cost thousands of trials.
 

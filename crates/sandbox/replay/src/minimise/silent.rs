@@ -26,6 +26,9 @@ const TEXT_STRETCH_BYTES_MIN: usize = 16;
 const STAND_IN: &[u8] = b"000000";
 /// A request may have this much before and after its stretch.
 const HEADER_BYTES_MAX: usize = 16;
+/// It may have this much, if it has no more spare bytes at its ends than the next.
+const LONG_HEADER_BYTES_MAX: usize = 64;
+const SPARE_END_BYTES_MAX: usize = 3;
 /// The most ranges that are all tried. An attacker chooses how long its own stretch is.
 const RANGES_MAX: usize = 4096;
 /// The most offsets before which everything is sent twice, or dropped.
@@ -155,7 +158,7 @@ impl Search<'_> {
                 }
             }
             let starts =
-                suspect.edges.range(stretch.start.saturating_sub(HEADER_BYTES_MAX)..=spoilt);
+                suspect.edges.range(stretch.start.saturating_sub(LONG_HEADER_BYTES_MAX)..=spoilt);
             spans.extend(starts.chain([&done]).map(|start| (at, *start..open.end)));
             done = open.end;
         }
@@ -223,6 +226,16 @@ impl Search<'_> {
                     ..=end.min(stretch.end + HEADER_BYTES_MAX);
                 edges.extend(near.filter(|it| !is_text || read[it - 1].is_ascii_punctuation()));
                 stretches.push(stretch);
+            }
+        }
+        for &offset in if is_text(read) { Default::default() } else { needed.iter() } {
+            let later = &stretches[stretches.partition_point(|it| it.start <= offset)..];
+            if later.first().is_some_and(|it| it.start <= offset + LONG_HEADER_BYTES_MAX) {
+                edges.extend(offset.saturating_sub(SPARE_END_BYTES_MAX)..=offset);
+            }
+            let earlier = &stretches[..stretches.partition_point(|it| it.end <= offset)];
+            if earlier.last().is_some_and(|it| offset < it.end + LONG_HEADER_BYTES_MAX) {
+                edges.extend(offset + 1..=read.len().min(offset + 1 + SPARE_END_BYTES_MAX));
             }
         }
         edges.extend([0, read.len()]);

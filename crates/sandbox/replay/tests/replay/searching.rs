@@ -104,6 +104,17 @@ fn a_silent_request_does_not_stay_as_the_body_of_a_needed_one() {
     assert!(!has(&evidence(&picky("silent"), attack), "k3j9"));
 }
 
+#[test]
+fn a_silent_request_goes_though_its_header_is_long() {
+    let [first, last] = [silent_request(b'A', b""), silent_request(b'B', b"")];
+    for (shape, bytes) in [("silent", 12), ("stream", 120)] {
+        let mut other = silent_request(b'H', &random_bytes(3, bytes));
+        other.splice(1..2, [bytes as u8 + 20].into_iter().chain([0; 20]));
+        let attack = [&first[..], &other, &last].concat();
+        assert_eq!(evidence(&picky(shape), attack), [&first[..], &last].concat(), "{shape}");
+    }
+}
+
 /// The ranges are too many to try, and the server refuses the first request a second time.
 #[test]
 fn long_silent_requests_go_if_the_server_shows_where_they_end_and_else_nothing_leaves() {

@@ -123,11 +123,12 @@ static bool reads_request(int client, uint8_t *into) {
     return recv(client, into, 2, MSG_WAITALL) == 2 && recv(client, into + 2, into[1] + 1, MSG_WAITALL) == into[1] + 1;
 }
 
-/* Each request is a kind, a length, so many bytes and their checksum. None draws a reply. With no client, all have been read. */
+/* Each request is a kind, a length, so many bytes and their checksum. None draws a reply. With no client, all have been read.
+ * One of the kind `H` has a header of 20 more bytes, which are not checked. */
 static bool takes_both_halves(int client, uint8_t *it) {
     for (bool has_begun = false; client < 0 ? *it : reads_request(client, it); it += 3 + it[1]) {
         uint8_t sum = 0;
-        for (int at = 0; at < it[1]; at++) sum = sum * 33 + it[2 + at];
+        for (int at = *it == 'H' ? 20 : 0; at < it[1]; at++) sum = sum * 33 + it[2 + at];
         if (sum != it[2 + it[1]] || *it == (has_begun ? 'A' : 'B')) break;
         if (*it == 'B') return true;
         has_begun |= *it == 'A';
