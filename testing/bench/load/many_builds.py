@@ -21,12 +21,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import cycle
 from pathlib import Path
+from statistics import median
+from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 from driver import RELEASE, ROOT, call, lab_fleet, lab_hosts, start_agent, status, within
 
 OWN, OWN_SHAPE, VERSIONS = 5, (35.0, 300.0, 64.0), 3
-FOUNDERS, WITNESSES, WITNESSED_MB = 4, 22, 384
+FOUNDERS, WITNESSES, WITNESSED_MB, ROTATION_WATCHED_S = 4, 22, 384, 15
 PACKED, FILES = "build/packed.module", ("smaps_rollup", "status")
 LONG_NAME, LONG_VALUE = b"NAME " + b"a" * 60, b"PUT key " + b"v" * 60
 # A live server has no such file, and starts at once. A turn of the loop takes about a nanosecond.
@@ -50,6 +52,7 @@ parser.add_argument("--builds", type=int, default=600)
 parser.add_argument("--other", default="35,300,64")
 parser.add_argument("--cordon", type=Path, default=RELEASE)
 parser.add_argument("--only-build", action="store_true")
+parser.add_argument("--only-outbreaks", action="store_true", help="leave out the rotation and the restarts")
 options = parser.parse_args()
 CORDON, WORK = options.cordon.resolve(), options.work.resolve()
 FLEET, HOMES = WORK / "fleet", WORK / "homes"
@@ -105,38 +108,47 @@ def outbreak(apis: list[str], ports: list[int], attack: bytes) -> str:
     list(ThreadPoolExecutor(len(ports)).map(lambda port: is_served(port, attack), ports))
     if not within(60, lambda: all(len(entries(it, first)) >= len(ports) for it in apis), 0.5):
         return "unfinished after 60 s"
-    times = [max(entries(it, first)) / 1e6 - began for it in apis]
-    return f"{min(times):.2f} to {max(times):.2f} s"
+    logs = [entries(it, first) for it in apis]
+    times = [max(it["enforced_at_us"] for it in log) / 1e6 - began for log in logs]
+    detected = [at_us / 1e6 - began for log in logs for it in log if (at_us := it.get("timeline", {}).get("detected"))]
+    middle = median(it["enforced_at_us"] for log in logs for it in log) / 1e6 - began
+    more = f" (median {middle:.2f}; evidence: median {median(detected):.2f}, last {max(detected):.2f})"
+    return f"{min(times):.2f} to {max(times):.2f} s{more * (len(ports) > 1)}"
 
 
-def entries(api: str, first: int) -> list[int]:
+def entries(api: str, first: int) -> list[dict[str, Any]]:
     page = call(api, f"/v1/log?from={first}")[1].get("entries", [])
-    return [it.get("enforced_at_us", 0) for it in page if it["kind"] == "signature"]
+    return [it for it in page if it["kind"] == "signature"]
+
+
+def read_unless_ended(file: Path) -> str:
+    """A process that has ended has no memory to show, even while its parent has yet to collect it."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return file.read_text()
+    return ""
 
 
 def family(pid: int) -> list[int]:
-    lists = [it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/children")]
-    return [pid, *(it for child in " ".join(lists).split() for it in family(int(child)))]
+    with suppress(FileNotFoundError, ProcessLookupError):
+        lists = [read_unless_ended(it / "children") for it in Path(f"/proc/{pid}/task").iterdir()]
+        return [pid, *(it for child in " ".join(lists).split() for it in family(int(child)))]
+    return []
 
 
 def memory_mb(pid: int) -> int:
     """The anonymous and the in-memory pages of an agent and its sandboxes, and their page tables."""
-    for _ in range(9):
-        with suppress(OSError):
-            text = "".join(Path(f"/proc/{it}/{file}").read_text() for it in family(pid) for file in FILES)
-            return sum(map(int, re.findall(r"(?:Pss_Anon|VmPTE):\s*(\d+)", text))) // 1000
-    return -1
+    text = "".join(read_unless_ended(Path(f"/proc/{it}/{file}")) for it in family(pid) for file in FILES)
+    return sum(map(int, re.findall(r"(?:Pss_Anon|VmPTE):\s*(\d+)", text))) // 1000
 
 
 def settle(pid: int) -> None:
     """Waits until the agent has started no sandbox for a while."""
     end = time.monotonic() + 60
     while time.monotonic() < end:
-        with suppress(OSError):
-            before = family(pid)
-            time.sleep(4)
-            if family(pid) == before:
-                return
+        before = family(pid)
+        time.sleep(4)
+        if family(pid) == before:
+            return
     print("it was still starting sandboxes")
 
 
@@ -215,6 +227,23 @@ def measure(own: list[list[Path]], others: list[Path], apis: list[str]) -> None:
         used = busy_seconds()
         took = outbreak(apis, ports, LONG_VALUE)
         print(f"twenty outbreaks at once, on {len(hosts)} hosts: {took}, in {busy_seconds() - used:.1f} s of the cores")
+
+    if options.only_outbreaks:
+        return
+
+    def rotate() -> None:
+        """A draw may seat the same host again. The next member then warms up while the last stops its sandboxes."""
+        while status(detector)["committee"] == seated:
+            epoch = status(detector)["epoch"]
+            operate("rotate")
+            within(60, lambda: status(detector)["epoch"] > epoch, 0.2)
+        time.sleep(ROTATION_WATCHED_S)
+
+    seated = status(detector)["committee"]
+    print("neighbours keep this % of the cores in each 3 s, before and during a rotation:", *beside(rotate))
+    member = lab_hosts(FLEET)[status(detector)["committee"][0]]
+    print("the next member then has", memory_mb(member["pid"]), "MB")
+    settle(member["pid"])
 
     def restart() -> None:
         os.kill(member["pid"], 15)
