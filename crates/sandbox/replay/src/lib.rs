@@ -30,7 +30,7 @@ pub use minimise::{Clients, last_client, minimise};
 pub use pieces::{PIECE_LIST_BYTES_MAX, Piece, pieces};
 pub use record::{Recorded, record};
 pub use sandbox::{
-    AnyServer, Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, Sandbox, Unknown,
-    check_machine, may_damage, own_time, reserve_descriptors, set_real_time,
+    AnyServer, Called, Cost, End, Finished, Judged, Keep, Kept, Mode, Request, SEARCH_CORES,
+    Sandbox, Unknown, check_machine, may_damage, own_time, reserve_descriptors, set_real_time,
 };
 pub use site_table::{Binary, SiteTable};

@@ -17,8 +17,9 @@ pub const SERVER_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest message of a sidecar, other than a transcript.
 pub const SMALL_SERVER_FRAME_BYTES_MAX: usize = 32 << 10;
 
-/// How many groups' reports are replayed at once, and how many long searches run beside them.
-pub const SERVER_REPORTS_AT_ONCE: usize = 2;
+/// How many long searches run at once. As many groups' reports are replayed beside them, or one for each of the
+/// searches' cores if that is more, since much of a search can use only one.
+pub const SEARCHES_AT_ONCE: usize = 2;
 
 /// How many of a group's reports may be put off for a long search. A further one holds up the group's next.
 pub const SEARCHES_QUEUED_MAX: usize = 4;

@@ -30,6 +30,7 @@ use cordon_native::Edition;
 use cordon_native::SiteKey;
 use cordon_native::identity::Identity;
 use cordon_native::link::{Armed, Detect};
+use cordon_replay::SEARCH_CORES;
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, oneshot, watch};
@@ -42,8 +43,8 @@ use crate::locks::lock_mutex;
 use crate::niceness::Urgency;
 use crate::servers::election::Election;
 use crate::servers::limits::{
-    CONFIRMATIONS_AWAITED_MAX, SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE,
-    SERVERLESS_SAVE_DELAY_MAX, SERVERLESS_SAVE_DELAY_PER_HOST,
+    CONFIRMATIONS_AWAITED_MAX, SEARCHES_AT_ONCE, SEARCHES_QUEUED_MAX, SERVERLESS_SAVE_DELAY_MAX,
+    SERVERLESS_SAVE_DELAY_PER_HOST,
 };
 use crate::servers::queue::Queue;
 use crate::shared::Agent;
@@ -172,8 +173,8 @@ impl Servers {
             saves: watch::Sender::default(),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),
-            replays: Lane::at(Urgency::Awaited, SERVER_REPORTS_AT_ONCE),
-            searches: Lane::new(SERVER_REPORTS_AT_ONCE),
+            replays: Lane::at(Urgency::Awaited, SEARCHES_AT_ONCE.max(*SEARCH_CORES)),
+            searches: Lane::new(SEARCHES_AT_ONCE),
         }
     }
 
