@@ -106,20 +106,29 @@ fn serve(
     jobs: &Receiver<Job>,
     reporter: &Reporter,
 ) {
-    rewinder.inspect(|it| it.prepare());
+    // A rewinder costs a fork and a pass over its memory, which is wasted while other searches have this player's core.
+    let mut prepared = rewinder.filter(|_| reporter.0 < share_of_cores());
+    prepared.inspect(|it| it.prepare());
     reporter.free(None);
     loop {
-        match jobs.recv_timeout(if rewinder.is_some() { WATCH_EVERY } else { Duration::MAX }) {
+        match jobs.recv_timeout(if prepared.is_some() { WATCH_EVERY } else { Duration::MAX }) {
             Ok(job) if job.purpose == Purpose::Farewell => {
                 let used = rewinder.filter(|it| it.has_played());
                 return reporter.free(used.map(|it| job.play(sandbox, Some(it))));
             }
-            Ok(job) => reporter.free(Some(job.play(sandbox, rewinder))),
+            Ok(job) => {
+                prepared = if job.purpose == Purpose::Check { prepared } else { rewinder };
+                reporter.free(Some(job.play(sandbox, rewinder)));
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        rewinder.inspect(|it| it.prepare());
+        prepared.inspect(|it| it.prepare());
     }
+}
+
+fn share_of_cores() -> usize {
+    (*SEARCH_CORES / SEARCHES.load(Relaxed).max(1)).max(1)
 }
 
 impl Players {
@@ -142,15 +151,21 @@ impl Players {
             };
             Builder::new().name("replay".into()).spawn_scoped(scope, work).ok().map(|_| sender)
         };
-        let jobs = Vec::from_iter((0..*SEARCH_CORES).map_while(start));
         SEARCHES.fetch_add(1, Relaxed);
+        let jobs = Vec::from_iter((0..*SEARCH_CORES).map_while(start));
         let players = Self { jobs, reports, free: VecDeque::new(), playing: BTreeMap::new() };
         Some(players).filter(|it| !it.jobs.is_empty())
     }
 
     /// How many trials may be played at once.
     pub fn width(&self) -> usize {
-        (*SEARCH_CORES / SEARCHES.load(Relaxed)).clamp(1, self.jobs.len())
+        share_of_cores().min(self.jobs.len())
+    }
+
+    /// The place among the free players of the first that is within the width.
+    fn next_free(&self) -> Option<usize> {
+        let width = self.width();
+        self.free.iter().position(|&player| player < width)
     }
 
     pub fn playing(&self) -> usize {
@@ -170,12 +185,14 @@ impl Players {
     pub fn has_room_for(&self, transcript: &Transcript, may_share: bool) -> bool {
         let open = connections(transcript) + self.playing.values().map(|it| it.1).sum::<usize>();
         let may_join = may_share && self.playing() < self.width() && open <= CONNECTIONS_MAX;
-        !self.free.is_empty() && (self.playing.is_empty() || may_join)
+        self.next_free().is_some() && (self.playing.is_empty() || may_join)
     }
 
     /// There must be [room](Self::has_room_for) for it.
     pub fn give(&mut self, job: Job) {
-        let player = self.free.pop_front().expect("the caller has waited for room");
+        // Another search may have begun since then.
+        let player = self.free.remove(self.next_free().unwrap_or(0));
+        let player = player.expect("the caller has waited for room");
         self.playing.insert(player, (job.key, connections(&job.transcript)));
         _ = self.jobs[player].send(job);
     }
