@@ -22,12 +22,39 @@ pub(crate) struct Builds {
     old_modules: Arc<Mutex<OldModules>>,
     sweep_at: Time,
     /// What other hosts' notices may still cost an ordinary host, and a member.
-    starts: [RateLimiter; 2],
+    starts: [Allowance; 2],
+}
+
+/// Limits the starts for notices that may be false. Otherwise one burst of true outbreaks would leave none for the next.
+struct Allowance {
+    limiter: RateLimiter,
+    /// Each recent start's time, signature and charge. The limiter bounds their number.
+    unproven: Vec<(Time, Signature, Time)>,
+}
+
+impl Allowance {
+    fn new(burst: Time) -> Self {
+        Self { limiter: RateLimiter::new(burst), unproven: Vec::new() }
+    }
+
+    /// This first takes back the charge of each start whose signature `has_come`.
+    fn has_room(&mut self, now: Time, has_come: impl Fn(Signature) -> bool) -> bool {
+        self.unproven.retain(|it| now < it.0 + MEMBER_STANDBY_BURST);
+        for (.., cost) in self.unproven.extract_if(.., |it| has_come(it.1)) {
+            self.limiter.refund(cost);
+        }
+        now >= self.limiter.allowed_from()
+    }
+
+    fn charge(&mut self, now: Time, signature: Signature, cost: Time) {
+        self.limiter.charge(now, cost);
+        self.unproven.push((now, signature, cost));
+    }
 }
 
 impl Default for Builds {
     fn default() -> Self {
-        let starts = [STANDBY_BURST, MEMBER_STANDBY_BURST].map(RateLimiter::new);
+        let starts = [STANDBY_BURST, MEMBER_STANDBY_BURST].map(Allowance::new);
         Self { old_modules: Arc::default(), sweep_at: OLD_MODULES_SWEPT_EVERY, starts }
     }
 }
@@ -88,14 +115,15 @@ impl Engine {
         let cost = (kept.cost.unwrap_or_default().start_up * STANDBY_COST_FACTOR)
             .clamp(STANDBY_COST_MIN, STANDBY_BURST);
         let starts = &mut self.state.builds.starts[usize::from(is_member)];
+        let has_come = |it| host.context().enforces(it) || !chain.takes_reports(it);
         if kept.is_running
-            || now < starts.allowed_from()
-            || !chain.takes_reports(signature)
+            || has_come(signature)
+            || !starts.has_room(now, has_come)
             || !(is_member || is_assigned())
         {
             return;
         }
-        starts.charge(now, cost);
+        starts.charge(now, signature, cost);
         let (agent, digest) = (self.agent.clone(), cordon_ledger::Digest(program.digest()));
         self.tasks.spawn(async move {
             let start = move || program.native().map(|it| it.expect_replay(STANDBY_FOR));
@@ -103,5 +131,28 @@ impl Engine {
                 lock_mutex(&agent.failed_replays).insert(digest);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::BuildId;
+
+    use super::*;
+
+    #[test]
+    fn only_starts_whose_signatures_never_come_use_up_the_allowance() {
+        let mut allowance = Allowance::new(STANDBY_BURST);
+        let mut burst = |has_come: fn(Signature) -> bool| {
+            let mut started = 0;
+            while allowance.has_room(STANDBY_FOR, |it| started == 0 && has_come(it)) {
+                let signature = Signature { build: BuildId(started), bug: Default::default() };
+                allowance.charge(STANDBY_FOR, signature, STANDBY_COST_MIN);
+                started += 1;
+            }
+            started
+        };
+        assert_eq!([burst(|_| false), burst(|_| false), burst(|_| true)], [5, 0, 5]);
+        assert_eq!([burst(|it| it.build.0 < 2), burst(|_| false)], [2, 0]);
     }
 }

@@ -26,6 +26,11 @@ impl RateLimiter {
         self.paid_at = self.paid_at.max(now) + cost;
     }
 
+    /// Takes back an earlier charge.
+    pub fn refund(&mut self, cost: Time) {
+        self.paid_at = self.paid_at.saturating_sub(cost);
+    }
+
     /// Gives up what has been saved for a burst.
     pub fn forfeit_burst(&mut self, now: Time) {
         self.paid_at = self.paid_at.max(now + self.burst);
