@@ -181,6 +181,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](offer-dropped-on-reload.md) |
 | agent-510 | [A host that lacks a build starts its first server unarmed, if it cannot fetch that](build-that-is-not-held.md) |
+| arming-640 | [A server counts as armed by a table that is out of date](armed-by-a-stale-table.md) |
 | cc-1 | [A server whose sockets a library read was never armed while it ran](library-event-loop.md) |
 | cc-2 | [A program's own `operator delete` got legitimate requests signed](own-operator-delete.md) |
 | cc-3, cc-17, cc-15, cc-21 | [Calls that fill a buffer took effect before they were judged](input-judged-too-late.md) |

@@ -1,6 +1,6 @@
 //! Counts this host's servers by service and build, for the metrics and for `cordon status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_host::{Census, CensusRow, Harm, HarmKind, Stop};
 use cordon_ledger::Time;
@@ -9,6 +9,7 @@ use cordon_native::{BugName, Class, SiteKey, Table};
 use crate::clock::wall_clock_us;
 use crate::locks::lock_mutex;
 use crate::servers::counts::build_with;
+use crate::servers::tables::current;
 use crate::servers::{Server, can_get_signatures, can_replay};
 use crate::shared::Agent;
 
@@ -25,13 +26,24 @@ pub(crate) fn census(agent: &Agent) -> Census {
         }
     }
     let is_fit = can_get_signatures(agent);
+    // The thread that sends the tables may be starved, so the last one sent need not be the one that is due.
+    let kind = |server: &Server| (server.group.service.clone(), server.program);
+    let kinds = BTreeSet::from_iter(lock_mutex(&agent.servers.linked).values().map(kind));
+    let due = BTreeMap::from_iter(kinds.iter().map(|it| (it, current(agent, &it.0, Some(it.1)))));
     for server in lock_mutex(&agent.servers.linked).values() {
         let (name, Some(armed)) = (&server.group.service, server.armed) else { continue };
         let build = agent.builds(name, Some(server.program)).own;
         let enforces = server.outbox.borrow().as_ref().is_some_and(|(edition, _)| {
             let table = &edition.table;
             let is_on = table.tolerated.is_some() && !table.observed && !table.switched_off;
-            is_on && armed.signatures as usize >= table.enforced().count()
+            let has_all = |due: &Table| {
+                let mut sent = table.enforced();
+                // Both lists are in order.
+                due.enforced().all(|name| sent.any(|it| it == name))
+            };
+            is_on
+                && armed.signatures as usize >= table.enforced().count()
+                && due.get(&kind(server)).is_some_and(has_all)
         });
         let is_native = !agent.programs.awaits_upgrade(&services, name);
         let row = rows.entry((services.get(name).map(|it| it.active), build)).or_default();
