@@ -106,29 +106,20 @@ fn serve(
     jobs: &Receiver<Job>,
     reporter: &Reporter,
 ) {
-    // A rewinder costs a fork and a pass over its memory, which is wasted while other searches have this player's core.
-    let mut prepared = rewinder.filter(|_| reporter.0 < share_of_cores());
-    prepared.inspect(|it| it.prepare());
+    rewinder.inspect(|it| it.prepare());
     reporter.free(None);
     loop {
-        match jobs.recv_timeout(if prepared.is_some() { WATCH_EVERY } else { Duration::MAX }) {
+        match jobs.recv_timeout(if rewinder.is_some() { WATCH_EVERY } else { Duration::MAX }) {
             Ok(job) if job.purpose == Purpose::Farewell => {
                 let used = rewinder.filter(|it| it.has_played());
                 return reporter.free(used.map(|it| job.play(sandbox, Some(it))));
             }
-            Ok(job) => {
-                prepared = if job.purpose == Purpose::Check { prepared } else { rewinder };
-                reporter.free(Some(job.play(sandbox, rewinder)));
-            }
+            Ok(job) => reporter.free(Some(job.play(sandbox, rewinder))),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        prepared.inspect(|it| it.prepare());
+        rewinder.inspect(|it| it.prepare());
     }
-}
-
-fn share_of_cores() -> usize {
-    (*SEARCH_CORES / SEARCHES.load(Relaxed).max(1)).max(1)
 }
 
 impl Players {
@@ -151,21 +142,15 @@ impl Players {
             };
             Builder::new().name("replay".into()).spawn_scoped(scope, work).ok().map(|_| sender)
         };
-        SEARCHES.fetch_add(1, Relaxed);
         let jobs = Vec::from_iter((0..*SEARCH_CORES).map_while(start));
+        SEARCHES.fetch_add(1, Relaxed);
         let players = Self { jobs, reports, free: VecDeque::new(), playing: BTreeMap::new() };
         Some(players).filter(|it| !it.jobs.is_empty())
     }
 
     /// How many trials may be played at once.
     pub fn width(&self) -> usize {
-        share_of_cores().min(self.jobs.len())
-    }
-
-    /// The place among the free players of the first that is within the width.
-    fn next_free(&self) -> Option<usize> {
-        let width = self.width();
-        self.free.iter().position(|&player| player < width)
+        (*SEARCH_CORES / SEARCHES.load(Relaxed)).clamp(1, self.jobs.len())
     }
 
     pub fn playing(&self) -> usize {
@@ -185,14 +170,12 @@ impl Players {
     pub fn has_room_for(&self, transcript: &Transcript, may_share: bool) -> bool {
         let open = connections(transcript) + self.playing.values().map(|it| it.1).sum::<usize>();
         let may_join = may_share && self.playing() < self.width() && open <= CONNECTIONS_MAX;
-        self.next_free().is_some() && (self.playing.is_empty() || may_join)
+        !self.free.is_empty() && (self.playing.is_empty() || may_join)
     }
 
     /// There must be [room](Self::has_room_for) for it.
     pub fn give(&mut self, job: Job) {
-        // Another search may have begun since then.
-        let player = self.free.remove(self.next_free().unwrap_or(0));
-        let player = player.expect("the caller has waited for room");
+        let player = self.free.pop_front().expect("the caller has waited for room");
         self.playing.insert(player, (job.key, connections(&job.transcript)));
         _ = self.jobs[player].send(job);
     }
