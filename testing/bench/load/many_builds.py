@@ -236,7 +236,7 @@ def measure(own: list[list[Path]], others: list[Path], apis: list[str]) -> None:
         while status(detector)["committee"] == seated:
             epoch = status(detector)["epoch"]
             operate("rotate")
-            within(60, lambda: status(detector)["epoch"] > epoch, 0.2)
+            within(60, lambda last=epoch: status(detector)["epoch"] > last, 0.2)
         time.sleep(ROTATION_WATCHED_S)
 
     seated = status(detector)["committee"]
