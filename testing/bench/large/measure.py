@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the operator's commands, and weighs an agent, under a roster of any size.
+"""Times the operator's commands and the API's calls, and weighs an agent, under a roster of any size.
 
 Nine hosts are real agents. One in 20 of the rest is down, and the lab's example `stand_ins` answers for the others.
 Run it in a network namespace of its own, with the loopback device up.
@@ -9,12 +9,18 @@ import argparse
 import contextlib
 import json
 import os
+import shutil
+import statistics
 import subprocess
+import sys
 import tempfile
 import time
 import tomllib
 import urllib.request
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from driver import ROOT, call, within
 
 REAL, SITES, DOWN_ONE_IN = 9, 48, 20
 PORTS = [7500, 7501, 7502, 7503]
@@ -34,7 +40,7 @@ class Bench:
         _, status, usage = os.wait4(child.pid, 0)
         took, cpu = time.monotonic() - began, usage.ru_utime + usage.ru_stime
         code = os.waitstatus_to_exitcode(status)
-        print(f"{name}: {took:.1f} s, {cpu:.1f} s of CPU, {usage.ru_maxrss // 1000} MB, exit {code}", flush=True)
+        print(f"{name}: {took:.2f} s, {cpu:.2f} s of CPU, {usage.ru_maxrss // 1000} MB, exit {code}", flush=True)
         return Path("output").read_text()
 
     def start(self, *command: str | Path) -> subprocess.Popen[bytes]:
@@ -87,6 +93,45 @@ def read_line(child: subprocess.Popen[bytes]) -> str:
     return child.stdout.readline().decode().strip()
 
 
+def time_call(path: str, body: bytes | None = None, times: int = 21) -> None:
+    took, code = [], 0
+    for _ in range(times):
+        began = time.monotonic()
+        code, _ = call(f"{REAL - 1}/api", path, body)
+        took.append(1000 * (time.monotonic() - began))
+    print(f"{path}: {statistics.median(took):.1f} ms, {max(took):.1f} at worst, status {code}", flush=True)
+
+
+def time_a_service(bench: Bench) -> None:
+    """Enrols a service, gets it a signature, and times what is then done with it."""
+    shutil.copytree(ROOT / "services/fresh", "fresh", ignore=shutil.ignore_patterns("build"))
+    bench.timed("service build", "fresh")
+    bench.timed("enrol", "fresh")
+    attack, check = b"R\0\1\x10", "/v1/services/fresh/check"
+    within(60, lambda: call(f"{REAL - 1}/api", "/v1/services/fresh/detections", attack)[0] in (200, 202))
+    entry = str(within(60, lambda: call(f"{REAL - 1}/api", check, attack)[1].get("entry")))
+    time_call("/v1/services/fresh/detections", attack)
+    time_call(check, attack)
+    for path in "/v1/status", "/v1/log", "/v1/confirmed", "/v1/guarded", "/metrics":
+        time_call(path)
+    time_call("/v1/reload", b"")
+    for name, *arguments in [
+        ["log"],
+        ["explain", entry],
+        ["audit"],
+        ["observe", "fresh", "on"],
+        ["revoke", entry],
+        ["allow", entry],
+        ["rotate"],
+        ["operator list"],
+        ["token list"],
+        ["host update", str(REAL + 1), "--address", "127.0.0.1:7460"],
+        ["host leave", str(REAL + 1)],
+        ["retire", "fresh"],
+    ]:
+        bench.timed(name, *arguments)
+
+
 def measure(bench: Bench, stand_ins: Path, hosts: int) -> None:
     bench.found(hosts)
     crowd = bench.start(stand_ins, "roster", "stand-in/identity.key", *map(str, PORTS))
@@ -99,7 +144,6 @@ def measure(bench: Bench, stand_ins: Path, hosts: int) -> None:
         status = json.loads(bench.timed("status", "--json"))
         print(f"hosts that it has wrong, with {keys} keys: {len(set(status['behind']) ^ set(down))}")
     bench.timed("host list")
-    bench.timed("audit")
     dashboard, began = bench.start(bench.cordon, "dashboard"), time.monotonic()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     size = len(opener.open(f"{read_line(dashboard)}state").read())
@@ -109,6 +153,7 @@ def measure(bench: Bench, stand_ins: Path, hosts: int) -> None:
     addresses = ["--address", "127.0.0.1:7450", "--seed", "127.0.0.1:7407"]
     bench.timed("join", token, "--dir", "joiner", "--name", "joiner", *addresses)
     weigh("after a join", ordinary.pid)
+    time_a_service(bench)
 
 
 def main() -> None:
