@@ -179,4 +179,27 @@ A host that had lost its disk could save the tolerated faults of only the first 
 | One outbreak, s | 0.19 to 0.61 | 1 |
 | Twenty at once, from four hosts and from one, s | 1.9 and **3.0** | 2 |
 
-The twenty took 34 s of the cores either way. The script gave a member's memory as -1 MB, so that figure is missing, and we have not found why.
+The twenty took 34 s of the cores either way. The script gave a member's memory as -1 MB, because it gave up whenever one of the member's hundreds of processes could not be read. It now leaves out those that have ended, and ten runs gave 7,156 to 7,161 MB.
+
+## Why twenty from one host were slower
+
+We took the 3.0 s for a queue on the one detector, which searched for two reports at a time. That was a third of it. The script now also prints when the last evidence was ready. Each row but the last has three runs, made in turn on 32 idle cores.
+
+| Seconds, for twenty from one host | The last evidence | The last signature | Of the cores | The last signature, from four hosts |
+|---|---|---|---|---|
+| Before | 1.7, 1.7, 2.3 | 3.2, 3.3, 4.1 | 33 to 38 | 1.3, 1.5, 1.7 |
+| Eight reports at a time | 0.8, 0.9, 1.2 | 2.8, 3.0, 3.2 | 29 to 37 | 1.2, 1.3, 2.4 |
+| And no rewinder for a player without a core | 0.7, 0.7, 1.1 | 2.1, 3.5, 3.6 | 21 to 27 | 1.0, 1.1, 1.4 |
+| And true notices cost nothing: one run, later, with other changes | 1.5 | 1.6 | 38 | 1.4 |
+
+The hypervisor took much time during the slowest runs of the second and third rows.
+
+- **The number of hosts was not the main cause.** The burst from one host is simply the script's second. The first had used up the member's allowance for announced starts, which comes back in 200 s. So the member started most of the next sandboxes only when their replays came up, two at a time. The allowance is there against liars, so a start is now refunded once its signature comes. We inferred this from the gap between evidence and signature, which the refund closed.
+- **Searches together still use at most eight cores.** Much of one search is serial, so eight narrow ones end sooner than two wide ones.
+- **We took back the saving of rewinders.** It made the number of a search's forks depend on other searches, and the test of the stock of rewinders then failed beside them. It saved about a quarter of the processor time, and is the commit "Fork no rewinder for a player whose core another search has".
+
+What is left is start-ups, which were 40% of the sandboxes' time in a profile on three cores. A member keeps a sixth of 600 builds warm, so twenty outbreaks cost it about seventeen starts of 0.4 s, and their witnesses as many. That is why 1 s to confirm all twenty is missed.
+
+## A rotation
+
+The script now rotates the one seat beside a loop on every core, and watches for 21 s. The next member warms up and the last stops its sandboxes on the same machine, so the loops pay for both. In one run on 32 cores they kept 89% before, and 88 to 93% in each 3 s. The hypervisor took time in that run, and it is not known why they had only 89% before. [The benchmarks](../../docs/benchmarks.md#a-fleet-of-600-builds) have a later run.

@@ -61,6 +61,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [Checking running servers from outside](checking-servers.md): replies that show undone work, and what the first runs found.
 - [The history of the audit's runs](promise-history.md): every earlier check of the promises, with the runs that failed.
 - [The benchmarks before the pulse](benchmarks-before-the-pulse.md).
+- [The benchmarks before the final figures of 0.4.0](benchmarks-of-many-commits.md), from several commits.
 - [The changes in detail](changes-in-detail.md): every feature and fix that the changelog sums up, and those before 0.1.0.
 - [Following the manual](following-the-manual.md): the Debian package from a fresh clone, an upgrade from 0.3.0, and files as users save them.
 - [An operator's evaluation, repeated](operator-evaluation.md): five real servers, upgrades, systemd, Docker, Kubernetes, NAT and recovery.

@@ -125,7 +125,7 @@ Each machine sampled `/proc` once a second, and we read a profile of one. The ho
 
 [The bug's entry](../bugs/crowded-catch-up.md#at-40000-hosts) lists what changed.
 
-At 278bbc88 we asked whether those changes work. [The benchmarks](../../docs/benchmarks.md#40000-real-hosts) have the figures: the slowest catch-up fell from 29,573 to 5,719 ms.
+At 278bbc88 we asked whether those changes work. [The benchmarks](benchmarks-of-many-commits.md#40000-real-hosts) have the figures: the slowest catch-up fell from 29,573 to 5,719 ms.
 **We cannot say how much of that is ours.** Hypervisors took at most 12% of a machine in this run, and 66% in the last, and we ran no old build on the same machines.
 
 `all-at-once` has no verdict at either commit. It lasts over 600 s, and we gave it 240 and then 600, which wasted 112 core-hours.
