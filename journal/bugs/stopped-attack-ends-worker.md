@@ -82,6 +82,7 @@ The cost is that a release under a lock ends its worker even if it would not hav
 That variant's header lies in a second part of nginx's list, so it is another object than the signature's. Its first read is at the signed site, is stopped, and runs on. Its second, of the next field, has another site too.
 A detector gave no heirs, so that it would report such a use. But the use then waited for a second signature, and went ahead if that was late or the report was not reproduced. Other servers never noticed it, since a block in a pool's annex got no heir either.
 Both now do, and so do the freed blocks that a pool's block points to. With 32 hosts, 24 detectors and seed 3, that bug's outbreak broke the promise three times before, and never after.
+A detector of 0.3.0 lets that use go ahead too, so it was not new. The whole scenario with 400 hosts then stopped the variant five times of five, and lost no server. On its four cores it missed deadlines, and two long reads of `range-past-end` outlasted their holds.
 
 **Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
 
