@@ -54,6 +54,10 @@ By reasoning, that one is correct at least four times in nine, whatever they do 
 A traitor that is the steward could keep an entry out of the log and stay in its post, because followers refuse its batch only if they saw a quorum prevote for that entry. One slow correct member prevents that.
 With seven seats, nine blocks in a row left out a revocation, which took 2.2 s. Members now ignore the steward while two blocks have left out an entry, and that run takes 0.8 s. So a long backlog has no steward.
 
+**In a stream, those two blocks still make an entry late.** In seed 5002 of `deadlines --only "Stream(100), Lab(Censor)"` one took 1,334 ms. We had guessed that censors won several lots, but a trace shows only one height with a lot.
+Blocks 3 and 4 were then decided in round 2, which the steward leads, without an entry that the member we traced had prevoted for. Block 5 had it, and each block began 450 ms after the last. The test is `a_censoring_steward_does_not_make_the_log_late`.
+Leaving out the gap after such a block would mend it, but would let traitors make every host check more blocks. That was not built.
+
 | Rejected by reasoning | Why |
 |---|---|
 | Bar a leader whose round failed | A traitor that shows its winning ticket to a few makes the runner-up's round fail, and so gets a correct seat barred |

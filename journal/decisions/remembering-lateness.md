@@ -6,7 +6,7 @@ Hosts that all wait for cores then send a third to a half of what they did. Wher
 ## The problem
 
 [Ten machines in 250 collapsed](../runs/half-a-million-real-hosts.md#what-stands-in-the-way), and we suspected that lateness made work. We counted the messages of 1,200 real hosts, of which 960 had three tenths of two cores, during eight lone bugs in 24 s.
-A host sent 263, where a calm fleet needs about 72. Of those, 111 were pulses' requests, polls and their answers, and 64 were copies of vouchers and certificates. Checks of seals hardly rise with lateness, as the table shows.
+A host sent 263, where a calm fleet needs about 72. Of those, 100 were requests for pulses, polls and their answers, and 65 were copies of vouchers and certificates. Checks of seals hardly rise with lateness, as the table shows.
 
 [The earlier rule](leaves-only-listen.md) stopped the clocks of repair while a timer was late, and started afresh with each firm pulse. Its test had one queue for the core, in which every wait is about as long.
 Linux serves a host promptly at times, and keeps it waiting at others. So a host took an old pulse, found the next one overdue at once, and asked six neighbours and a member. A prompt moment also let it flood 16 neighbours with news that they had.
@@ -14,7 +14,7 @@ Linux serves a host promptly at times, and keeps it waiting at others. So a host
 ## What each change gained
 
 These are counts in virtual time, as in the host's `late_hosts.rs`. 333 hosts of a datacenter of 500 get a core after random waits, for 20 s. A turn takes no time, so sending less makes nobody faster here.
-A cell has the messages that a host sends with 5 lone bugs, and with 40. Prompt hosts send 51 and 152.
+A cell has the messages that a host sends with 5 lone bugs, and with 40. Prompt hosts send 49 with 4 bugs, and 152 with 40.
 
 | A host runs for, and waits up to | 0.3 s, 1 s | One turn, 2 s | One turn, 5 s |
 |---|---|---|---|

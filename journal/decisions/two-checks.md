@@ -95,4 +95,4 @@ Each is reasoned.
 
 The simulator's random stream in `daemon/flush.rs` was restored earlier, and the test that once took 980 ms passes. Nothing was changed for that miss.
 On fresh seeds, `cordon-sim deadlines --first 5000 --seeds 24 --only "Stream(100), Lab(Censor)"` ordered one entry of 111 after **1,334 ms**, in seed 5002, and the rest within 741. Before these changes the worst of 109 took 716.
-That fits the known issue of traitors that win the lots to lead, whose worst is 1.3 s. We did not trace it, so we have not shown that ordering at once played no part.
+A later trace showed [a censoring steward](../bugs/split-rounds.md), and no part for ordering at once.

@@ -17,3 +17,15 @@ fn traitors_who_hide_one_at_a_time_do_not_make_the_log_late() {
         assert!(took <= ms(1000), "committee-14: the log is late, at {took:?} with seed {seed}");
     }
 }
+
+/// A censor becomes the steward, and leaves an entry out of two blocks. In a stream, a gap follows each.
+#[test]
+#[should_panic(expected = "committee-14: the log is late")]
+fn a_censoring_steward_does_not_make_the_log_late() {
+    let censors = Traitors::Lab(TraitorKind::Censor);
+    let ordered =
+        |seed| stream(censors, Trouble::Stream(100), ms(2000), seed).unwrap().worst().ordered;
+    assert!(ordered(5001) <= ms(1000), "the control");
+    let took = ordered(5002);
+    assert!(took <= ms(1000), "committee-14: the log is late, at {took:?}");
+}
