@@ -4,13 +4,14 @@
 //! cannot be written at once waits in a bounded queue, for a thread that exists only meanwhile.
 //!
 //! A file always seems writable, and yet a write to it can wait for the disk. So if the log is a file, every
-//! thread leaves its lines to that one, unless it [may wait](set_may_wait).
+//! thread leaves its lines to that one, unless it [may wait](set_may_wait) or the system refuses a thread.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
+use std::thread;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat};
@@ -101,13 +102,12 @@ impl<W: AsFd> Shared<W> {
     }
 }
 
-impl<W: AsFd + Send + Sync + 'static> Write for LogWriter<W> {
-    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+impl<W: AsFd + Send + Sync + 'static> LogWriter<W> {
+    fn write_with(&self, thread: thread::Builder, line: &[u8]) {
         let mut backlog = lock_mutex(&self.0.backlog);
         let may_be_taken = !self.0.is_file && !backlog.is_draining && line.len() <= PIPE_BUF;
         if may_be_taken && self.0.is_writable() {
-            self.0.write(line);
-            return Ok(line.len());
+            return self.0.write(line);
         }
         if backlog.bytes + line.len() > LOG_BACKLOG_BYTES_MAX {
             backlog.dropped += 1;
@@ -115,13 +115,21 @@ impl<W: AsFd + Send + Sync + 'static> Write for LogWriter<W> {
             backlog.bytes += line.len();
             backlog.lines.push_back(line.to_vec());
         }
-        if self.0.is_file && MAY_WAIT_FOR_DISK.get() {
+        let may_wait = self.0.is_file && MAY_WAIT_FOR_DISK.get();
+        if !may_wait && !backlog.is_draining {
+            let shared = self.0.clone();
+            backlog.is_draining = thread.name("log".into()).spawn(move || shared.drain()).is_ok();
+        }
+        if may_wait || (self.0.is_file && !backlog.is_draining) {
             drop(backlog);
             self.0.drain();
-        } else if !backlog.is_draining {
-            let (shared, thread) = (self.0.clone(), std::thread::Builder::new().name("log".into()));
-            backlog.is_draining = thread.spawn(move || shared.drain()).is_ok();
         }
+    }
+}
+
+impl<W: AsFd + Send + Sync + 'static> Write for LogWriter<W> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.write_with(thread::Builder::new(), line);
         Ok(line.len())
     }
 
@@ -149,6 +157,14 @@ mod tests {
         set_may_wait(true);
         writer.write_all(b"stopped\n").unwrap();
         assert_eq!(written(), "not ready\nstopped\n");
+    }
+
+    #[test]
+    fn a_file_gets_its_line_although_the_system_refuses_a_thread() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let refused = thread::Builder::new().stack_size(1 << 60);
+        LogWriter::new(file.reopen().unwrap()).write_with(refused, b"no threads\n");
+        assert_eq!(std::fs::read_to_string(file.path()).unwrap(), "no threads\n");
     }
 
     #[test]
