@@ -60,3 +60,34 @@ impl Guard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::Entry;
+
+    use super::*;
+    use crate::guard::SignatureTable;
+    use crate::guard::programs::tests::{programs_in, toy};
+    use crate::guard::tests::{append, chain_of};
+    use crate::guard::verdict::{NotRun, Reason, RunInput, Verdict};
+
+    /// Arming takes the sandbox's lock, for which the API's thread must not wait.
+    #[test]
+    fn a_request_that_may_not_be_run_is_answered_without_arming_the_sandbox() {
+        let (home, module) = toy(16);
+        let programs = programs_in(&home.path().join("build"), &home.path().join("code"));
+        assert!(programs.load(&module, None, false).unwrap());
+        let mut chain = chain_of(module);
+        append(&mut chain, Entry::Signature(Signature { build: BuildId(0), bug: [1; 16] }));
+        let table = SignatureTable { services: chain.shared_services(), ..Default::default() };
+        let guard = Guard { table: table.into(), ..Guard::default() };
+
+        let busy = Verdict::Unchecked { block: false, reason: Reason::Busy };
+        let armed_after = |run: RunInput| {
+            assert_eq!(guard.replay(&programs, "toy", run).err(), Some(busy));
+            lock_mutex(&guard.armed).programs.len()
+        };
+        assert_eq!(armed_after(Err(Reason::Busy)), 0);
+        assert_eq!(armed_after(Ok(&|_| Err(NotRun::Skipped(Reason::Busy)))), 1);
+    }
+}

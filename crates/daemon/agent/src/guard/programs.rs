@@ -413,10 +413,10 @@ pub fn chunk_of(file: &File, digest: Digest, offset: u32) -> Option<Message> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn programs_in(folder: &Path, code_cache: &Path) -> Programs {
+    pub fn programs_in(folder: &Path, code_cache: &Path) -> Programs {
         Programs {
             folders: vec![folder.into()],
             code_cache: code_cache.into(),
@@ -430,7 +430,7 @@ mod tests {
     }
 
     /// Builds a service that reads a table of this size, at the index in its request.
-    fn toy(size: u8) -> (tempfile::TempDir, Module) {
+    pub fn toy(size: u8) -> (tempfile::TempDir, Module) {
         let home = tempfile::tempdir().unwrap();
         let harness = format!(
             "static volatile char table[{size}];

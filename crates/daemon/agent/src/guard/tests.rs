@@ -12,6 +12,10 @@ use crate::files::setup::{HostPublicKeys, Secret, sign_roster};
 pub(crate) const OPERATOR: Secret = Secret([9; 32]);
 
 pub(crate) fn genesis_chain() -> Chain {
+    chain_of(Module { name: "toy".into(), digest: Digest::default(), bytes: 1 })
+}
+
+pub(super) fn chain_of(service: Module) -> Chain {
     let record = |n: u8| {
         HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n == 0)
     };
@@ -28,7 +32,7 @@ pub(crate) fn genesis_chain() -> Chain {
         replace_after: second,
         retention: Default::default(),
         datacenters: vec!["here".into()],
-        services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
+        services: vec![service],
     };
     Chain::new(
         sign_roster(genesis, &[0, 1].map(record), &OPERATOR).unwrap().into(),
@@ -36,7 +40,7 @@ pub(crate) fn genesis_chain() -> Chain {
     )
 }
 
-fn append(chain: &mut Chain, entry: Entry) {
+pub(super) fn append(chain: &mut Chain, entry: Entry) {
     let batch = Batch([entry].into());
     let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
     let seal = cordon_ledger::SecretKey::from_seed([0; 32]).seal(chain.fleet().id(), &vote);
