@@ -123,6 +123,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The search in rounds](search-in-rounds.md): trials in parallel, and a last step against the final evidence.
 - [The scout](scout.md): trials that are kept ready, guesses for idle cores, and what a search still costs.
 - [A search on one core](search-on-one-core.md): rewinders that are kept ready, and trials that share a core with their supervisor.
+- [The slowest searches](slowest-searches.md): the outliers among 145 variants, and what OpenSSL's trials cost.
 - [A bound on trials](bound-on-trials.md): why replays give none, and the sample that leaked.
 - [Rewinding](rewinding.md): a trial that borrows a fork's memory.
 - [Sessions' snapshots](session-snapshots.md): trials that begin behind a server's forks and its login.

@@ -61,3 +61,20 @@ The further replays look [inside words](../bugs/secret-that-counts-as-needed.md)
 - **A slow server.** A spare value of s bytes among n needed ones takes n/s trials to find, and each takes the server's time. To try every third byte would save two thirds, and would let values of two bytes stay. We did not take that.
 
 Only knowing whose the bytes are would give a bound, as if an operator vouched that no connection is shared. Until then such an attack is signed late or not at all, which is K6.
+
+## Without the sample
+
+Each cell has one run's rewound trials and seconds, on four cores of a loaded machine. The programs were ecf1c936 and f1e49d5f, which also has [the second fix for silent requests](../bugs/silent-request-with-a-checksum.md).
+
+| The fault needs | Before | After |
+|---|---|---|
+| 2,000 bytes behind a checksum | 3,322, 0.8 | 3,340, 0.7 |
+| 32,000 such bytes | 1,688, 0.8 | **9,841, 3.3** |
+| Every other byte of 2,000 | 4,603, 1.2 | 4,627, 1.3 |
+| 100 requests, each answered | 732, 1.7 | 820, 1.6 |
+| 1,600 lines | 5,240, 1.5 | **No evidence.** With the next commit's fix, 7,988, 2.2 |
+| 64 bytes that a forking server reads one by one, in forks | 384, 0.4 | **2,784, 2.7** |
+
+Three attacks of 1,500 binary fields from `secrets/run` were signed in 7.6, 0.7 and 2.1 s before, and the last two leaked. They now take 6.2, 3.7 and 6.3 s, and none leaks.
+
+**Playing answered requests as one read gives no bound either.** We built it as 53f8e254, and took it back. 100 requests took 0.8 s for 1.6, and 400 took 6.5 s for the 14 above. But 1,600 had not ended after 40 s, since the server still answers every request in every trial.

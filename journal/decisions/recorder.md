@@ -26,6 +26,9 @@ connections, up to 64 of them or 32 KB, stay in the second list, which they may 
 
 Beyond that share, the oldest connections went first at one time. Those are the rare kinds, so 72 kinds of traffic at 16 MB/s lost an attack's first half within 3 s. Now the greatest size times age goes first. By size alone, a large attack would go as soon as it came.
 
+At cbed6428, on four cores of a loaded machine, a detector of `depot` took 18 MB/s from 64 clients. An attack's first connection was still there after 2 s and after 20 s, and the last host enforced 88 and 156 ms after its second.
+With 300 like connections in between, the attack was given up after 15 s. A whole attack a second later was signed in 80 ms. That detector took 14.8 µs for a request, and a dormant server 9.8.
+
 ## Rules that were not obvious
 
 - **The wrappers are weak, and call the next definition.** A program's own `read` wins, and so does a statically linked OpenSSL, whose connections are then recorded as ciphertext.
