@@ -78,3 +78,5 @@ Each cell has one run's rewound trials and seconds, on four cores of a loaded ma
 Three attacks of 1,500 binary fields from `secrets/run` were signed in 7.6, 0.7 and 2.1 s before, and the last two leaked. They now take 6.2, 3.7 and 6.3 s, and none leaks.
 
 **Playing answered requests as one read gives no bound either.** We built it as 53f8e254, and took it back. 100 requests took 0.8 s for 1.6, and 400 took 6.5 s for the 14 above. But 1,600 had not ended after 40 s, since the server still answers every request in every trial.
+
+On a fleet of eight hosts, an attack of 1,600 needed requests was given up after 32 s. `cordon status` then said `NOT FULLY PROTECTED`, and named the bug. Its line says that no replay reproduces the fault, and only the agent's log says that the evidence was withheld.
