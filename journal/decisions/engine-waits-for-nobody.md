@@ -22,6 +22,7 @@ With 1,200 hosts of a release build and 60% stolen, the fleet logged seven signa
 The first two rows feed each other, since a host that is late logs that it is not ready.
 
 Our first fix for the log exempted only the engine and the API. The tester then froze the log's file system, and the thread that arms servers hung while its host stayed ready. So not waiting is now the default.
+A thread does wait if the system refuses it another. A review found that an agent at its limit of tasks otherwise logged nothing until its store next wrote.
 
 ## What each change gained
 
@@ -76,3 +77,5 @@ With 50% stolen and no change of priority during a turn, leaves at -5, -10 and -
 - **The journal still stops,** and with it members' votes and cold sandboxes on that machine. Writing stores and tables at -15 left no queue in 30 samples, against 11 in 39. It did not help the last host, and would outrank servers, so it was not kept.
 - Each host also syncs a note on its clock twice every 50 s. Writing that in place would spare the journal, and was not tried.
 - A view of the API takes the protocol's lock for a moment at -5, and so can still hold up the engine.
+- To answer `cordon status` the engine makes each running server's table, and so waits for any other thread that is making one. This was read in the code, and not seen.
+- A stop or an error writes a file's queue first. A panic or SIGKILL loses what is still in it, although a panic's own message is written.

@@ -1295,3 +1295,11 @@ The tester, a model that wrote none of these changes, read their diffs.
 | 79901fd5: the host tests' world asks the sender's log for a host's datacenter, if the genesis lacks that host | As strict. Every founder has the delay that it had, and a host that nobody knows still fails the test |
 | The test of a long attack has 3 KB, for 40 and 160, and no limit on trials | **Looser, and accepted,** since that limit caused a leak. Its checks for the secret are the same. No test now has a secret behind more than 12,000 needed bytes |
 | `picky.c` refuses a second `A`, and the case of verdict-530 is marked as fixed | Stricter, and the same checks. The new case of verdict-540 passes when nothing is signed, which is its fix, and its control shows that such a server can still get a signature |
+
+## Logs that are written by another thread
+
+Since 6b6acd4f a line may reach a log file after the API has shown its effect. Two cases counted lines straight after such an answer.
+
+| Change | Verdict |
+|---|---|
+| `carried_out_is_called_blocked` and `attack_counts_once` stop the agent, which writes its queue, before their last count | Not yet read |

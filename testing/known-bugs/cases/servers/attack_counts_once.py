@@ -49,5 +49,7 @@ def case():
     wait_for(lambda: all(counted(host, function, started_us) >= 3 for function in ATTACKS))
     server.process.kill()
     wait_for(lambda: host.status().get("servers") == [])
+    # Lines may still be queued until the agent has stopped.
+    host.stop()
     for function in ATTACKS:
         expect(counted(host, function, started_us) == 3, f"each attack on {function} counts once")

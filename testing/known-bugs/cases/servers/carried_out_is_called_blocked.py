@@ -45,5 +45,7 @@ def case():
     server.process.kill()
     wait_for(lambda: host.status().get("servers") == [])
     expect(faults(host) == {"blocked": 1, "rewound": 1, "ran_on": 3}, "each attack counts once, as what became of it")
+    # Lines may still be queued until the agent has stopped.
+    host.stop()
     lines = [json.loads(it) for it in host.said().splitlines() if '"event":"ran_on"' in it]
     expect(sum(it["count"] for it in lines) == 3, "the log says which ran on")
