@@ -1,6 +1,6 @@
 # A server counts as armed by a table that is out of date
 
-Id: arming-640. Fixed.
+Ids: arming-640. Fixed.
 
 **How it showed.** A tester stopped only the agent's `servers` thread, and later had it block on a log file's frozen disk. The host stayed ready, and its server passed two newly confirmed attacks. `cordon status` said that the fleet was healthy and that server armed.
 

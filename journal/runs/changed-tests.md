@@ -1295,6 +1295,13 @@ The tester, a model that wrote none of these changes, read their diffs.
 | 79901fd5: the host tests' world asks the sender's log for a host's datacenter, if the genesis lacks that host | As strict. Every founder has the delay that it had, and a host that nobody knows still fails the test |
 | The test of a long attack has 3 KB, for 40 and 160, and no limit on trials | **Looser, and accepted,** since that limit caused a leak. Its checks for the secret are the same. No test now has a secret behind more than 12,000 needed bytes |
 | `picky.c` refuses a second `A`, and the case of verdict-530 is marked as fixed | Stricter, and the same checks. The new case of verdict-540 passes when nothing is signed, which is its fix, and its control shows that such a server can still get a signature |
+| That case gained two shapes, and `picky.c` a kind of request with a long header | Stricter |
+| The containment's rig has `rig_is_late` and `build_in`. `release_twice` in `notes.c` starts its semaphore at 1, for 0 | As strict. No older case sets that flag or takes a lock |
+| The host tests' world can hold a host's inputs, and `rig/engine.py` can hold any thread. The two new planted bugs, `beats.pml` and the expected failure for a censoring steward | They only add. Each patch breaks the rule that it names. The reader ran none of them |
+| The lab keeps its shared tables in memory, and refuses a machine that is still in an earlier run | No limit or judgement changed. Hosts no longer wait for the lab's own files, so times from before and after do not compare |
+| `many_builds.py` reads an ended process's memory as none, where it tried again | No check changed. The figure can be low if a sandbox ends during the reading |
+| Dovecot's recipe compiles with `-fcordon-end-workers=now`, and the untried servers' hooks call `cordon_may_stop` | The judge is unchanged, but the subject is not. Their fewer attacks that ran on say nothing of the defaults |
+| The audit's step for D82 runs four guides, for two. The page takes the worst result of the runs that it is given, and keeps none from before | The tester's own. They only add, or report more |
 
 ## Logs that are written by another thread
 
@@ -1302,4 +1309,4 @@ Since 6b6acd4f a line may reach a log file after the API has shown its effect. T
 
 | Change | Verdict |
 |---|---|
-| `carried_out_is_called_blocked` and `attack_counts_once` stop the agent, which writes its queue, before their last count | Not yet read |
+| `carried_out_is_called_blocked` and `attack_counts_once` stop the agent, which writes its queue, before their last count | As strict, by the tester's reading. The counts are the same, and a late line too many would now be seen. Neither says any more how soon a line is written |
