@@ -1,6 +1,67 @@
-# The changes in detail, up to 0.3.0
+# The changes in detail
 
 [The changelog](../../CHANGELOG.md) says what a user must know to upgrade. This record has the full lists of features and fixes, and the changes before 0.1.0.
+
+## 0.4.0
+
+### Changes
+
+- An armed server is [quiet](../../docs/server-reference.md#quiet-and-alert-servers) while no named object exists. It then checks only the functions that its signatures name, and so no longer notices other bugs elsewhere. Compile servers again for this, which makes nginx about 6% larger. 0.3.0 cannot pack a server that this version has compiled.
+- `cordon status` names each signature that keeps servers checking everywhere, in lines that begin with `slow`. `cordon upgrade` says if a fixed bug's signature still arms the new build, and [how to end it there alone](../../docs/servers.md#a-new-version).
+- `allocators` can list [pools that free single blocks](../../docs/server-reference.md#pools-that-take-blocks-back), and `cordon service build` warns of an allocator that is not listed.
+- A server that is compiled again has [a crash in an unchecked library](../../docs/server-reference.md#what-is-checked) signed, and such a library's overrun. Options of `cordon cc`, which are off, add failed assertions, a copy into the next field, and unwritten bytes in a reply. (public-27 to 30, public-32)
+- A lone signature is [enforced on its voucher](../../docs/safety.md#enforcing-on-a-voucher), one trip between datacenters sooner. `/v1/confirmed` marks it `voucher_only` until its certificate comes. A detector's 202 still waits for that.
+- More stopped requests are undone, in a server with one thread and in a proxy. With `-fcordon-end-workers`, a worker that was forked for one client is [asked to end](../../docs/server-reference.md#what-happens-to-a-stopped-request) if its request cannot be undone.
+- A hook can call [`cordon_may_stop`](../../docs/servers.md#add-the-hook), so that an attack which cannot be undone is given up, and not carried out.
+- `cordon service build` refuses a server that leaves one of its ports to another program, as Postfix's `master` does. It was called protected, and was not. [Enrol its worker](../../docs/server-reference.md#a-worker-of-another-program) instead, with `cordon service watch` and `cordon run --worker`, once every host has 0.4.0.
+- A detector makes its evidence several times sooner for a server that forks for each client, or behind a login. Build the service again for this.
+- The signature of an overrun inside a library [protects every service that has the identical file](../../docs/servers.md#a-library-that-several-services-load). `cordon explain` names a server's library, package and call stack. Both need builds from this version.
+- An attack can be signed [behind a login](../../docs/server-reference.md#behind-a-login), [in a customer's script](../../docs/server-reference.md#customers-files), and in any of a service's programs. `service.toml` has `logins`, `customer_files` and `[[programs]]` for those. PostgreSQL, OpenSSH, BIND, Postfix, Dovecot and PHP-FPM are [examples](../../examples/README.md#behind-a-login-and-across-programs).
+- `cordon import` replaces no decision, even one from an earlier export or from before a lost end of the log. It prints [each conflict](../../docs/recovery.md#conflicts) as a command, and exits with 1 while one remains. Its JSON has `conflicts` in place of `missed`.
+- `cordon run` starts a program that it cannot protect, with a warning and a gap in the status. Add `--protected-only` to have it refused as before.
+- `operator.toml` can say [which hosts should run a service](../../docs/monitoring.md#hosts-that-should-run-a-server), and `cordon status` then names those that do not.
+- `cordon wrap COMMAND` runs a build with `cordon cc` in place of gcc, and so [rebuilds a Debian package](../../docs/servers.md#rebuild-a-debian-package).
+- A server's read of up to 8 bytes outside its object can no longer be signed, and handing one in gives `not_an_exploit`. A signature that 0.3.0 gave one stays in force, so revoke it if it drops legitimate requests.
+- An overrun of an object that the build lacks, as in a worker program, is a `buffer-overflow`, and not a `heap-buffer-overflow`.
+- A crash in any server is a `crash` event with its call stack, and may make that server a detector for ten minutes. Compile servers again for this. `cordon status` has a gap for an hour after a crash, an ended worker or a request that ran on. A `cordon events` of 0.3.0 shows a crash as a stopped attack.
+- A request whose fault was made harmless, but which could not be undone, no longer counts as blocked. Its log event, its record's `contained` and its metric's `outcome` are `ran_on`, which replaces `quarantined`. Copy `alerts.yml` and fail2ban's filter again, and compile each server again for exact counts.
+- **A host [holds only the builds that it needs](../../docs/operating.md#many-builds),** once a fleet has over 384 MB of them and over about 80 hosts. The first `check` of another service may then be answered with 503.
+- Builds move over QUIC, on the same UDP port, and a large file that a host has in another build is not sent again. `cordon upgrade` shows its progress on standard error.
+- **Retired builds are deleted,** unless they have signatures. Keep your own copy of any that you may enrol again.
+- `/v1/status` has `warming`. The lab waits for that to end before a scenario, unless it has `cold_start`. It counts the hosts of a machine that it leaves out as late.
+- The lab and the trials count attacks that ran on apart from those that were stopped, and the lab can `starve` hosts.
+- Sandboxes stay warm within a budget, and start at a low priority. In a datacenter of over 128 hosts, only a service's own hosts and its [warm witnesses](../../docs/operating.md#many-builds) start one. The unit sets `CPUWeight`, `OOMPolicy` and `KillMode`.
+- `cordon bench` times attacks on a real server, until every server is armed. The old benchmark is `cordon bench fleet`. Every lab run prints where the time went, and scenarios can run [real servers](../../docs/lab.md#real-servers) and [many builds](../../docs/lab.md#many-builds).
+
+### Fixes
+
+- A host no longer calls itself ready if it has a later certificate, but lacks the block with an earlier one's signature.
+- Hosts on a machine that has run out of processor time no longer multiply their messages. They repair a lost pulse up to 2 s later while that lasts.
+- A server no longer records its input while all its signatures are for code that its build lacks.
+- A detector makes evidence on all its cores, up to eight, and keeps a process ready for each within `sandbox_memory_mb` and `sandbox_threads`. Each replay is cheaper after `cordon upgrade`. It reports nothing if a word would stay only because its stand-ins are too slow to try, or make the server ask for a helper or a file that the sandbox lacks, so an attacker can use such a word to avoid a signature. Another client's data no longer stays amid an attack that needs dozens of words, nor do rows of short words, a value behind a tag, a word that came in two reads or most silent requests with a checksum, and stand-in bytes no longer hint at what they replace. An attack that needs hundreds of words from a slow server is signed later for that. (verdict-531, verdict-532, verdict-541, and parts of replay-11, verdict-382, verdict-530 and verdict-540)
+- One attack that cannot be replayed no longer mutes its bug for 20 s. Compile servers again to have a second attack tried while the first is searched.
+- An attack over TLS gets a signature with OpenSSL's own or memory BIOs, with GnuTLS, and after `STARTTLS`. Compile those servers again. Run `cordon upgrade` for a service with TLS only once every host has 0.4.0, since older hosts cannot replay its new build's TLS.
+- An attack gets a signature if it must match a number from `random`, `rand` or `drand48`, or if libuv read its datagram. On a busy detector, other traffic no longer pushes out the first of its two connections. Compile servers again for this. (public-22)
+- A server with a cipher of its own, such as OpenSSH, can get signatures through [a new hook](../../docs/servers.md#for-a-cipher-of-its-own).
+- A signed use after free no longer ends a server that releases the stale object again, as Redis does when the attacker leaves. That release is skipped, unless the thread may hold a lock. Compile servers again for this.
+- A worker that was forked for one client drops it for an attack that cannot be undone, even if that request loaded the library with the bug. The request still runs on, and a server that does not fork still answers it. With `-fcordon-end-workers=now`, a worker with one client ends instead. (cc-510, whose rest is under contain-11)
+- A `memcpy` past its source that goes ahead, because no signature came in time, gets zeros for other objects' bytes. Compile servers again for this.
+- A short read finds only zeros, so it no longer shows an earlier client's bytes on a dormant server, but for [a few shrunk blocks](../bugs/short-read-after-a-shrunk-block.md). Compile servers again for this. (public-21)
+- A crash in an unchecked library is no longer signed under the name of an innocent access.
+- A host that is short of processor time no longer adds to its machine's load with ever more repairs. Agents that share a `code_cache` hash the roster once between them.
+- An agent whose log is a file goes on enforcing and arming servers while that disk hangs. A check that waits for a core no longer holds up new signatures, or answers of `busy`.
+- `cordon status` and the metrics no longer count a server as armed while its agent has yet to send it a signature.
+- A stalled client of the API also makes room when the agent has run out of descriptors.
+- A member has room for a larger burst of reports. Without the package, set `net.core.rmem_max` to 16 MiB for that.
+- An idle host takes a third of the processor time, and a busy machine no longer draws more copies of each pulse and block. A lone signature reaches the log sooner.
+- A rewind no longer zeroes a buffer's old bytes in a coroutine, on an unlimited stack, in a buffer of up to 16 MB, or if the signature came during a blocking read. (undo-405, undo-450, undo-451)
+- A detector whose functions have many stack arrays no longer runs 50 to 100 times slower than a dormant server.
+- A request that closes another client's connection before its fault is undone, in a server with one thread. (public-23)
+- An attack whose client is unknown counts once, and not once for each fault. (contain-13)
+- A harmless request is no longer signed because a replay differs from Linux in an interrupted `kill`, a socket's address or options, or a new file's device. Run `cordon upgrade` for each service.
+- A command of several steps, such as `observe on --new`, `upgrade` or `import`, no longer undoes what another operator does meanwhile.
+- A fault that no replay reproduces has one name in the agent's log, the events and the status, and `cordon explain` takes it.
+- An import no longer succeeds while the fleet differs from the export. (tools-422, tools-470)
 
 ## 0.3.0
 

@@ -64,7 +64,7 @@ fn a_released_version_gains_no_format() {
     let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples");
     let released = table().into_iter().filter(|(version, _)| samples.join(version).exists());
     let counts = Vec::from_iter(released.map(|(version, it)| (version, it.len())));
-    assert_eq!(counts, [("0.1.0", 11), ("0.2.0", 15), ("0.3.0", 15)]);
+    assert_eq!(counts, [("0.1.0", 11), ("0.2.0", 15), ("0.3.0", 15), ("0.4.0", 15)]);
     for (version, formats) in &table()[1..counts.len()] {
         let shown = std::fs::read_to_string(samples.join(version).join("shown/formats")).unwrap();
         assert_eq!(*formats, listed(&shown));

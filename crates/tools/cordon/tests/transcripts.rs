@@ -113,6 +113,11 @@ fn the_samples_of_a_restored_fleet_and_of_tls_open_whole() {
 }
 
 #[test]
+fn the_samples_of_workers_logins_and_crashes_open_whole() {
+    run_on_samples("0.4.0", "worker_samples.md");
+}
+
+#[test]
 fn a_released_fleet_keeps_evidence_that_it_cannot_replay() {
     run_isolated("crates/tools/cordon/tests/transcripts/old_evidence.md");
 }
