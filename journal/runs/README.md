@@ -63,6 +63,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [The benchmarks before the pulse](benchmarks-before-the-pulse.md).
 - [The benchmarks before the final figures of 0.4.0](benchmarks-of-many-commits.md), from several commits.
 - [The changes in detail](changes-in-detail.md): every feature and fix that the changelog sums up, and those before 0.1.0.
+- [The examples' trials](example-trials.md): counts and times of fourteen real servers, from several commits.
 - [Following the manual](following-the-manual.md): the Debian package from a fresh clone, an upgrade from 0.3.0, and files as users save them.
 - [An operator's evaluation, repeated](operator-evaluation.md): five real servers, upgrades, systemd, Docker, Kubernetes, NAT and recovery.
 - [A new reader's check of the manual](reading-the-manual.md): what the product contradicted, and the records of attacks.

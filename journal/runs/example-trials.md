@@ -1,0 +1,58 @@
+# The examples' trials before the final figures of 0.4.0
+
+These tables stood in [the examples' page](../../examples/README.md), which says what each trial checks. They come from several commits.
+
+| Server | Bugs | Variants that got through | Legitimate inputs blocked | Requests lost under `contain` |
+|---|---|---|---|---|
+| `nginx-tls --sites 10`: four workers, without its later hook | 7 | 0 of 392 | 0 of 500 | 0 of 350,000 |
+| `redis`, with `redis/hook.patch` | 5 | 0 of 350 | 0 of 500 | 0 of 375,000 |
+| `openssl`, without its later hook | 5 | 0 of 350 | 0 of 500 | 0 of 2,500 |
+| `memcached`: threads | 4 | 0 of 364 | 0 of 500 | 0 of 200,000 |
+| `gearmand`: C++ and threads | 4 | 0 of 364 | 0 of 500 | 0 of 200,000 |
+| `dnsmasq`: UDP | 3 | 0 of 357 | 0 of 500 | 0 of 75,000 |
+
+The counts are from single runs with `--seed 6211`, [before 0.3.0](../runs/six-servers.md). This version has passed the same trials with 7 variants each, and [the benchmarks](../../docs/benchmarks.md#from-a-real-attack-to-every-armed-server) have its times.
+With 300 sites, `nginx-tls` [takes about as long](../bugs/late-live-detections.md). With `--no-hook`, the evasions [can end Redis](../decisions/containment.md#redis-without-its-hook).
+
+## Behind encryption, and in a worker
+
+These had one trial each, with a debug build on a heavily loaded machine, so their times are only bounds.
+
+| Server | Where its bugs are | From attack to immunity, ms | Variants that got through | Legitimate inputs blocked | Other requests lost |
+|---|---|---|---|---|---|
+| `haproxy`, with `haproxy/hook.patch` | Behind TLS with its own BIO: a request, and a back end's answer | 366 and 1,182 | 0 of 14 | 0 of 10 | 0 of 16,214 |
+| `exim` | Behind `STARTTLS` with GnuTLS: a greeting, and a subject | 503 and 2,153 | 0 of 14 | 0 of 10 | 0 of 12,984 |
+
+A variant counts as stopped here even if its request ran on.
+
+## Behind a login, and across programs
+
+Each live server has its own key and accounts, and its build has throwaway ones. `trial` also fails if one of the recipe's `SECRETS`, such as the attacker's password, is in the fleet's evidence. None was. These had one trial each, in the same conditions, and [the journal](../runs/six-more-servers.md) has the others. The first two rows are from [a release build on four loaded cores](../decisions/session-snapshots.md#measurements). `lab` refuses them.
+
+| Server | Where its bugs are | From attack to immunity, ms | Variants that got through | Other requests lost |
+|---|---|---|---|---|
+| `postgresql` | Behind TLS: the first packet, and a query after the login | 1,096 and 2,245 | 0 of 14 | 0 of 3,413 |
+| `openssh`, with hooks | Behind its own cipher: a user's name, and a variable after the login | 551 and 1,111 | 0 of 14 | 0 of 5,860 |
+| `bind`, with hooks | Datagrams, on libuv's threads: a name, and an option | 525 and 378 | 0 of 28 | 0 of 21,040 |
+| `postfix` | Behind `STARTTLS`: in `smtpd`, and in `cleanup` | 1,512 and 1,157 | 0 of 28 | 0 of 6,678 |
+| `dovecot` | Behind TLS: in `imap-login`, and in `imap` after the login | 613 and 728 | 0 of 28 | 0 of 7,595 |
+| `php-fpm` | In a worker: a parameter, and a function that only customers' scripts call | 458 and 581 | 0 of 28 | 0 of 9,188 |
+
+No legitimate input was blocked. The recipes list no `allocators`, so an overrun inside the servers' own pools is not checked.
+
+## What becomes of an attack
+
+Each row is one run of `contain --seconds 2`, with a debug build on a loaded machine. No server died, and no other client's request was lost or wrong.
+
+| Server | Attacks | Undone | Ended their own worker | Ran on | Other requests |
+|---|---|---|---|---|---|
+| `haproxy` | 800 | 800 | 0 | 0 | 40,000 |
+| `exim` | 800 | 0 | 800 | 0 | 40,000 |
+| `postgresql` | 400 | 200 | 0 | 200, whose workers then gave up on SIGTERM | 20,000 |
+| `openssh` | 400 | 400 | 0 | 0 | 20,000 |
+| `bind` | 400 | 400 | 0 | 0 | 20,000 |
+| `postfix` | 800 | 0 | 800 | 0 | 40,000 |
+| `dovecot` | 800 | 200 | 600 | 0 | 40,000 |
+| `php-fpm` | 400 | 200 | 200 | 0 | 20,000 |
+
+"Undone" includes what a hook gave up. The recipes of Exim, Postfix, Dovecot and PHP-FPM [ask for their workers to be ended](../../docs/server-reference.md#what-happens-to-a-stopped-request).
