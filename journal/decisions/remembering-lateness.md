@@ -29,6 +29,22 @@ A cell has the messages that a host sends with 5 lone bugs, and with 40. Prompt 
 
 Those runs forgot half of the lateness in 4 s. We chose 2 s, which sent up to 9% more, so that a host whose machine has recovered is prompt again within its 5 s.
 
+## On real hosts
+
+1,000 hosts in two datacenters 340 ms apart, with 1% loss, ran eight lone bugs on four cores of a loaded machine. The lab's `starve` took 70% of the cores of 800 of them.
+The two programs differ only in this change, and both wrote a line for each message. They ran in the order before, after, after, before.
+
+| | Before | After |
+|---|---|---|
+| Messages that a host sends in 24 s | 276, 254 | 178, 164 |
+| The median bug is confirmed, s | 20.9, no result | 0.9, 2.1 |
+| ... and reaches the last host | Never, no result | 9.5, 17.5 |
+
+The last run confirmed three bugs of eight, and we ended it after 170 s. Other work had begun on its cores by then. **Every run broke the deadlines,** so this makes a collapse shallower, and does not prevent one.
+With half of the time taken, the new program's worst bug reached the last host in 775 ms. That is one run, with no control.
+
+In the simulator's `globe --hosts 50000 --ring --signatures 100 --seed 1`, three lone bugs just after the start took 270 to 746 ms, and 474 to 856 without this change. No timer is late there, so that is chance.
+
 ## What failed
 
 | Option | Result |

@@ -54,3 +54,12 @@ Eight of the 74 scenarios ran once each at 9fe8e970, with 2,000 hosts on 32 idle
 
 `junk_and_bad_relays_neither_stop_the_truth_nor_pass_for_it` failed once because a host's port was in use, while two whole suites ran on one machine.
 A lab takes its loopback address from 16 bits of a hash of its folder, so we think that two fleets drew the same one. We did not see the other holder. It is not fixed.
+
+## The protocol, after `beats` was modelled
+
+The model showed that a host with a later certificate took an earlier beat as reached, although it lacked the block that the certificate left out. It could so be ready without a signature, as in 0.3.0. 29db3ab0 has the fix, which is the rule that freshness certificates already had.
+At that commit, 3,000 seeds from each of 0, 9000000000 and 21000000000 passed with four seats.
+
+All 66 planted bugs apply at 5d36cc2a, and **only five were tried.** The first 250 seeds found `vote-before-sync`, `no-recovery-query` and `ready-without-certificate`.
+`beat-forgets-certificate` and `pulse-reached-without-blocks` were planted together, and each of the two tests in the host's `beats.rs` failed. No seeds were run for those.
+A sixth, `unchecked-freshness-certificate`, had outlasted about 4,000 seeds when we stopped, before the scripted tests.
