@@ -18,6 +18,9 @@ A review of the journal and the manual found it. A variant passes if it has both
 
 The variants that armed Redis took at 40,000 hosts were [probably short reads](../decisions/requests-that-run-on.md#the-variants-that-redis-took), which is K21.
 
+At b8dea819, one variant of `range-past-end` was taken 30 times among 40,000 hosts. It reads 2 bytes past a stack array of 32, at another site and object than the signature's. Sent four times to an armed Redis, it found zeros there each time.
+But the reply also had the array's own 22 bytes that nothing had written, and once those held a pointer. A range that ends inside the array shows them with no fault at all, since uninitialised memory is not checked.
+
 Each bound guards legitimate traffic, and a false block is worse than a missed variant.
 
 **Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8, K9 and K20, and those in `crates/tools/cordon/tests/sidecar/main.rs` that name K10 and K21.

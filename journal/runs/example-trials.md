@@ -1,4 +1,23 @@
-# The examples' trials before the final figures of 0.4.0
+# The examples' trials
+
+## Seven servers at b8dea819
+
+Each was built from clean with a release program, and ran `trial` and `contain` once with `--seed 90417`, which nobody had used. Three ran at a time on eight cores of a loaded machine, so the times are only bounds. All 14 runs passed.
+[The examples' page](../../examples/README.md#the-trials) has the variants' counts.
+
+| Server | `trial`: ms until every server was armed | Other requests, all right | `contain`: attacks | Undone or given up | Ran on | Other requests, all right |
+|---|---|---|---|---|---|---|
+| `nginx` | 133 to 417 | 154,508 | 5,000 | 2,488 | 2,390 | 250,000 |
+| `nginx-tls --sites 10` | 259 to 615 | 167,762 | 7,000 | 3,667 | 3,089 | 350,000 |
+| `redis` | 154 to 372 | 117,642 | 7,500 | 6,984 | 0 | 375,000 |
+| `openssl` | 243 to 770 | 81,315 | 2,500 | 2,252 | 248 | 2,500 |
+| `memcached` | 143 to 579 | 111,851 | 4,000 | 4,000 | 0 | 200,000 |
+| `gearmand` | 123 to 452 | 121,360 | 4,000 | 612 | 4,341 | 200,000 |
+| `dnsmasq` | 88 to 320 | 113,782 | 1,500 | 1,500 | 0 | 75,000 |
+
+`contain` does not filter its attacks, so some make no fault or only a short read. gearmand's `dropped-function` is counted about twice for each attack. No fault went ahead undecided.
+
+## Earlier trials
 
 These tables stood in [the examples' page](../../examples/README.md), which says what each trial checks. They come from several commits.
 
