@@ -6,4 +6,6 @@ Ids: K28. Open.
 
 **How it shows.** In `all-at-once`, 12 of 100 outbreaks were late, the worst at 5.6 s, and so were five hosts' returns.
 
-**Cause.** It is not known. The run needs many machines, has not been repeated, and has no test.
+[The last run](../runs/final-clusters.md#40000-hosts-on-480-cores-with-faults) had 7 of 15 late, the worst at 9.4 s. It also has the late machines of `outside-storm` and `worldwide`.
+
+**Cause.** In that run, 14 of the 15 last hosts were on machines that lost 28 to 64% of their time to a hypervisor, and were hardly idle. For five, the lab has no time for the packet's arrival. The run needs many machines, and has no test.

@@ -9,6 +9,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [40,000 and 160,000 hosts on 480 cores](crowded-at-forty-thousand.md): the voucher gains 35 ms, and thirty bugs still collapse a slow machine.
 - [The real path, with rewinders that are ready](real-path-with-ready-rewinders.md): 90% of 40,000 hosts in 290 ms, and Redis servers that were still lost.
 - [500,000 real hosts](half-a-million-real-hosts.md): 90% in half a second, and the machines that starve their hosts. It has 160,000 too.
+- [This version on clusters](final-clusters.md): the collapse old and new in turn, real servers, 160,000 and 500,000 hosts, and real faults among 40,000.
 - [Confirming first, measured](confirm-first-measured.md): that design against ordering first, and delivery against gossipsub.
 - [Sweeping the joined protocol](sweeps-after-the-merge.md): what failed once the pulse, vouchers and the new intake ran together, and three costs that one liar could raise.
 - [Attacking the vouchers](attacking-the-vouchers.md): an old voucher could lose a confirmed signature, and a racy input could keep a true one out.
