@@ -10,6 +10,8 @@ Ids: verdict-541. Fixed.
 
 **Fix.** The sample is gone. Every fourth byte is tried, and the bytes between two of those once either has changed. So at most three spare bytes in a row stay, as inside a word.
 
+A reviewer then saw that a long patch which overlapped short ones counted as the probe for all of them. No input is known that did so. A gap now begins only where its probe ends.
+
 **Cost.** The trials grow with the attack again. [The decision](../decisions/bound-on-trials.md) has the figures.
 
 **Test.** `a_field_goes_from_among_thousands_of_needed_bytes_and_most_of_those_have_no_trial`, in the replay crate's `searching.rs`.
