@@ -47,6 +47,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-301 | [A stranded signature cannot be revoked once its bug has been allowed](stranded-signature-allowed.md) |
 | core-402 | [A host that reaches only part of the fleet looks healthy, but gets nothing confirmed](detector-reaches-one-side.md) |
 | core-403 | [Hosts say `isolated` if a new committee loses its quorum with a signature to inherit](isolated-after-a-handover.md) |
+| core-404 | [Outbreaks are late when f members fail around a handover](late-at-a-handover.md) |
 | K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
 | K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
 | K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |

@@ -11,6 +11,8 @@ Eight that did not ran while `31-seats` did, and their own work filled all twelv
 The audit's relays then lose millions of datagrams, so these runs still cannot tell Cordon's share of the delay from the audit's. One run also met a stall of the disk.
 Of the other two fleets, one was late while the hypervisor took a quarter of the cores. The other waited for more than f nominees that had been killed, which is not this bug.
 
+[The final check of 0.4.0](../runs/final-promise-check.md) shared its cores with other work, and 40 of its 1,081 outbreaks were late, 30 of them with 31 seats. Seventeen checks were answered `unchecked` with `busy`, at least ten of them during an upgrade. One hold took 2.1 s.
+
 [One miss among liars](late-under-bad-leaders.md) probably has the same cause.
 
 **The unanswered requests.** In the earlier runs, a host left ten requests for a candidate unanswered, although it had that candidate on its disk. That did not happen again in the 48 parts of the later runs, and its cause is not known.
