@@ -20,6 +20,8 @@ Ids: verdict-540. Partly fixed.
 
 **The tester's second try** had 21 shapes, and five still leaked. Two were PINs with doubled digits, since we had counted a run once. One looked for a file that every request misses, since we had compared names and not counts. Those are fixed.
 
+**The fix left Postfix's `cleanup` unsigned,** which its example's trial found. It dials after any message that has no fault, so all its needed bytes were in doubt. Two of those beside the search's own zeros then counted as a value. Bytes that the search has made up no longer count. Only that trial shows it, since four toy servers of that shape were all signed without the change.
+
 **What is left.**
 
 - The other two. The sandbox has other accounts and a shorter `/etc` than a real machine, and answers from those with no sign of a miss. The same goes for a miss that the server remembers from start-up, or from earlier in the request. Only the real machine could tell such a token from one that the fault needs.

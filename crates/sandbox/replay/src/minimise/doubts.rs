@@ -6,6 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
+
+use super::binary::is_made_up;
 use super::mask::SECRET_BYTES_MIN;
 use super::overwrite::Patch;
 use super::replays::Doubt;
@@ -26,8 +29,9 @@ fn is_value(bytes: &[u8]) -> bool {
 }
 
 impl Search<'_> {
-    /// Gives up if a client's value would stay on the word of such trials.
-    pub(super) fn check_doubts(&self, kept: &[usize]) -> Result<(), GaveUp> {
+    /// Gives up if a client's value would stay on the word of such trials. `originals` are the kept events' contents
+    /// before they were overwritten.
+    pub(super) fn check_doubts(&self, kept: &[usize], originals: &[Bytes]) -> Result<(), GaveUp> {
         if self.is_scout() || !self.replays.has_doubts() {
             return Ok(());
         }
@@ -39,9 +43,10 @@ impl Search<'_> {
                 None => {}
             }
         }
+        let originals = BTreeMap::from_iter(kept.iter().copied().zip(originals));
         let mut keeps_value_beyond = |usual: &Wants| {
             hindered.retain(|it| it.1.go_beyond(usual));
-            self.keeps_value(hindered.iter().map(|it| it.0))
+            self.keeps_value(hindered.iter().map(|it| it.0), &originals)
         };
         // What the server misses on its way to the fault, or with no client, is not a stand-in's doing.
         let is_in_doubt = slow_bytes >= SECRET_BYTES_MIN
@@ -50,8 +55,12 @@ impl Search<'_> {
         if is_in_doubt { Err(GaveUp) } else { Ok(()) }
     }
 
-    /// Whether these patches cover a value, apart from words that every host knows.
-    fn keeps_value<'a>(&self, patches: impl Iterator<Item = &'a Patch>) -> Result<bool, GaveUp> {
+    /// Whether these patches cover a value, apart from words that every host knows, and the search's own stand-ins.
+    fn keeps_value<'a>(
+        &self,
+        patches: impl Iterator<Item = &'a Patch>,
+        originals: &BTreeMap<usize, &Bytes>,
+    ) -> Result<bool, GaveUp> {
         let mut covered = BTreeMap::<usize, BTreeSet<usize>>::new();
         for patch in patches {
             for (at, offset) in &patch.places {
@@ -59,7 +68,12 @@ impl Search<'_> {
             }
         }
         for (at, offsets) in covered {
-            let (read, offsets) = (self.draft.contents(at), Vec::from_iter(offsets));
+            let read = self.draft.contents(at);
+            let original = originals.get(&at).filter(|it| it.len() == read.len());
+            let is_stand_in = |offset: usize| {
+                is_made_up(&[read[offset]]) && original.is_some_and(|it| it[offset] != read[offset])
+            };
+            let offsets = Vec::from_iter(offsets.into_iter().filter(|it| !is_stand_in(*it)));
             let rows = offsets.chunk_by(|one, next| next - one <= PROBE_EVERY_BYTES);
             let rows = rows.map(|it| it[0]..it[it.len() - 1] + 1);
             let rows = Vec::from_iter(rows.filter(|it| is_value(&read[it.clone()])));

@@ -90,7 +90,7 @@ impl Search<'_> {
             self.level_stand_ins(kept, &originals)?;
             self.open_gaps();
         }
-        self.check_doubts(kept)
+        self.check_doubts(kept, &originals)
     }
 
     /// Tries the insides of these words, and returns whether that changed anything.
