@@ -1301,6 +1301,7 @@ The tester, a model that wrote none of these changes, read their diffs.
 | The lab keeps its shared tables in memory, and refuses a machine that is still in an earlier run | No limit or judgement changed. Hosts no longer wait for the lab's own files, so times from before and after do not compare |
 | `many_builds.py` reads an ended process's memory as none, where it tried again | No check changed. The figure can be low if a sandbox ends during the reading |
 | Dovecot's recipe compiles with `-fcordon-end-workers=now`, and the untried servers' hooks call `cordon_may_stop` | The judge is unchanged, but the subject is not. Their fewer attacks that ran on say nothing of the defaults |
+| `formats.rs` lists 0.4.0, and the guard's tests share two helpers | They only add |
 | The audit's step for D82 runs four guides, for two. The page takes the worst result of the runs that it is given, and keeps none from before | The tester's own. They only add, or report more |
 
 ## Logs that are written by another thread

@@ -1,10 +1,10 @@
 # The final check of the promises of 0.4.0
 
 The tester, a model that wrote none of the product, checked the release program of b8dea819. It ran each part once, with seeds that nobody had used.
-One later change to the product, 76e71ce6, makes an agent write a log line in place if the system refuses it a thread. The tester only read that one.
+**Three changes to the product came later,** and had only [the attacks below](#changes-after-the-check).
 
 **No run forked the log, lost an entry or an accepted detection, signed a false bug, brought back a revoked one, or blocked a legitimate request.**
-The audit held 88 of [the 105 rows](../../docs/promises.md), breached 15 by lateness or a busy host's `unchecked`, and found one doubtful. The last is D83, which others checked. With the open bugs, 46 rows hold, 10 are unknown and 49 are broken.
+The audit held 88 of [the 105 rows](../../docs/promises.md), breached 15 by lateness or a busy host's `unchecked`, and found one doubtful. The last is D83, which others' trials breached. With the open bugs, 46 rows hold, 9 are unknown and 50 are broken.
 
 ## The runs
 
@@ -50,10 +50,10 @@ A second load, whose checker shares no code with the audit, ran for 120 s with s
 | Commands, joins, the network and monitoring (the other D rows) | Directed steps, and commands under faults | Held |
 | A production build cannot lie (D48) | Its list of crates | Held |
 | The guides work (D82) | The quick start, and the guides to operating, servers and recovery, command by command | Held. The package's test was left to CI |
-| The examples' trials (D83) | [Their author's run](example-trials.md) of seven servers, with 350 or more variants each. The tester did not repeat it | None got through, but 670 of 2,527 ran on |
+| The examples' trials (D83) | [Their author's run](example-trials.md) of seven servers, with 350 or more variants each. The tester did not repeat it | None got through, but 670 of 2,527 ran on. **Breached** by another trial of Redis, with `--seed 9139 --variants 7 --legitimate 5 --sites 10`, as it is in 0.3.0. One variant of `range-past-end` passed. It reads a byte or two past a short string, so it is probably [K21](../bugs/variants-that-a-signature-misses.md) |
 | The rolling upgrade from 0.3.0 (D85) | `rolled`, and `rolling.py` with 120 hosts | Held. Every host had each bug within 1.5 s, and both versions' audits verified the log |
 
-Every breach is listed under [outside-27](../bugs/late-when-overloaded.md). That the load caused them is likely, and not proved.
+Every other breach is listed under [outside-27](../bugs/late-when-overloaded.md). That the load caused them is likely, and not proved.
 To look into that, `31-seats` ran once more, alone on eight cores of a quieter machine. **It was still late,** in 9 of 102 outbreaks. The worst six met f silent members at a handover, with no stall to explain them: [core-404](../bugs/late-at-a-handover.md).
 
 ## The scripts of the last bug hunt
@@ -65,7 +65,7 @@ Of the 237 scripts, the 132 about the compiler, containment and verdicts last ra
 | The bug is gone | 225 |
 | It shows, and is listed, as it was in 0.3.0 | cc-25, cc-35, stress-9, tools-17, verdict-7, verdict-21, and undo-30 under contain-1 |
 | The control is out of date | clients-23, verdict-18 and verdict-30, as in 0.3.0. Also verdict-32, since a short read is no longer signed. A copy with a longer read passes |
-| It could not tell, since every host happened to be a detector | clients-19, which passed on ecf1c936 |
+| It could not tell, since every host happened to be a detector | clients-19. It passed on a second run, whose detectors differed |
 
 ## What the attacks before it found
 
@@ -91,6 +91,12 @@ These attacks found nothing. Their scripts are not kept.
 | Starved threads | Each kind of an agent's threads was stopped in turn. With all stores stopped and every host then killed, nothing that had been accepted or enforced was lost |
 | The search's probes | 26 random attacks of up to 1,500 fields kept no secret |
 | Resume points, and cleared slots | Twelve random servers that were armed in the middle of a function answered as their plain builds did |
+
+## Changes after the check
+
+They are 76e71ce6, which writes a log line in place if the system refuses a thread, 45bdabd6, which tries the bytes inside a long probe, and the one that no longer takes the search's own stand-ins for a value in doubt.
+The tester read all three, and ran four attacks on a release program that had them. The frozen log held, though no thread was refused. So did 20 random attacks with secrets, and 50 framings of a silent request.
+Of 27 tokens that spare a question, only the two listed ones stayed. With or without the last change, a token also stays if the server checks it in pieces of four bytes that lie six apart, since each counts as a short one.
 
 ## Not checked
 
