@@ -20,7 +20,7 @@ Ids: verdict-540. Partly fixed.
 
 **The tester's second try** had 21 shapes, and five still leaked. Two were PINs with doubled digits, since we had counted a run once. One looked for a file that every request misses, since we had compared names and not counts. Those are fixed.
 
-**The fix left Postfix's `cleanup` unsigned,** which its example's trial found. It dials after any message that has no fault, so all its needed bytes were in doubt. Two of those beside the search's own zeros then counted as a value. Bytes that the search has made up no longer count. Only that trial shows it, since four toy servers of that shape were all signed without the change.
+**The fix left Postfix's `cleanup` unsigned,** which its example's trial found. It dials after any message that has no fault, so all its needed bytes were in doubt. Two of those beside the search's own zeros then counted as a value. Bytes that the search has made up no longer count. Only that trial shows it, since four toy servers of that shape were all signed without the change. The tester read the change, and 27 shapes of token leaked no more with it.
 
 **What is left.**
 
