@@ -80,7 +80,7 @@ Each row is one run of `contain --seconds 2`, with a debug build on a loaded mac
 
 A release build of b8dea819 ran `examples/run trial` and `contain` with `--seed 80317`, and otherwise the defaults. Several ran at once on four to six cores, beside compilers. Each server was built in a fresh tree, with `ccache`. [The examples](../../examples/README.md#behind-a-login-and-across-programs) have the results. The trials had 48,783 to 205,145 other requests each.
 
-- **Postfix failed at first.** Its bug in `cleanup` got no signature in five runs with three seeds, though ecf1c936 signed it. [A new guard against leaks](../bugs/token-that-spares-a-dial.md) withheld the evidence. Its row is from a debug build with the fix, 75cc1633. The other seven were not run again with that.
+- **Postfix failed at first.** Its bug in `cleanup` got no signature in four runs with two seeds, though ecf1c936 signed it. [A new guard against leaks](../bugs/token-that-spares-a-dial.md) withheld the evidence. Its row is from a debug build with the fix, 75cc1633. The other seven were not run again with that.
 - **Postfix's `contain` did not finish with the default 5 s,** with or without the fix. The kernel counted 728 overflows of the listener's queue of 100. Then 14 clients had connections that the server lacked, and waited for its greeting with no limit. That is a fault of the rig, which we left. Its row is from `--seconds 2`.
 - **Dovecot counted 426 and 484 of 500 attacks** on `long-mailbox`, alone and after a `NOOP`. An earlier run lacked five. We did not find out whether the others reached `imap`.
 - **All 175 variants of PostgreSQL's `long-reversal` ran on,** which `trial` counts as stopped.
