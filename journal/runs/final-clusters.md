@@ -11,7 +11,7 @@ One bug reaches 99% of 500,000 hosts in 0.65 s, and the last in 2.4 s. A real at
 
 ## The method
 
-Every machine is virtual, with 8 cores and an MTU of 1500. Their processors differ, and their traffic goes through tunnels that use the same cores. The command is `cordon lab run SCENARIO --packed DIR --seed N --machines A,B,... --place N`, and the program is b8dea819 unless a row names another.
+Every machine is virtual, with 8 cores and an MTU of 1500. Their processors differ, and their traffic goes through tunnels that use the same cores. The command is `cordon lab run SCENARIO --packed DIR --seed N --machines A,B,... --place N`, and the program is b8dea819 unless a row names another. [Three small fixes](final-promise-check.md#changes-after-the-check) came later.
 The 60 machines were also the first of the 144, and those of the 250. **This set lost less time to hypervisors than [the last](half-a-million-real-hosts.md),** 6% against 11 to 14% during an outbreak. So only the runs in turn show what the changes gained.
 
 A cell has the median and the worst outbreak, in ms. A table's last three rows have the % of the cores' time in programs, the kernel, network interrupts, the disk, idle and stolen. A machine is *robbed* if its hypervisor took over a third of its time.
@@ -120,7 +120,7 @@ Two more runs failed as they started, because a slow machine's lab was still in 
 | All machines, up to 90% of the hosts | 44, 22, 3, 2, 26, 4 | 49, 20, 3, 1, 25, 3 | 47, 19, 3, 1, 27, 3 |  |
 | The last machine, from the first host on | 44, 21, 3, 4, 2, 26 | 40, 19, 3, 2, 2, 34 | 40, 22, 3, 3, 3, 29 |  |
 
-The aim of 1,000 ms for the worst is missed, and every outbreak kept the promise of 2 s. The last run's log was late once. **The old program did not collapse on these machines either,** so the fall from 14 to 21 s in the last table is not all the fixes' doing.
+The aim of 1,000 ms for the worst is missed, and every outbreak kept the promise of 2 s. The last run's log was late once. **The old program did not collapse on these machines either,** so the fall from the last table's 14 and 21 s is not all the fixes' doing.
 The machines are three quarters busy up to the 90%, which take three times the limit.
 
 ## 40,000 hosts on 480 cores, with faults
@@ -159,11 +159,22 @@ Each ran once. `all-at-once` was cut to 15 outbreaks of its 100.
 `outside-storm` had real faults, of which the lab was not told. Ten machines were cut off for 19 s. Two lost their power and their unsynced writes, and were started again after 6 s, and a third never was. Later the fleet was split in halves for 9 s.
 Five of its seven late outbreaks waited for one machine that had lost its power, whose 667 hosts started together in the storm. The unanswered calls that the lab names found no listener on that machine. The same kinds of fault among 4,000 hosts on twelve machines broke no promise, at 23e99f5e.
 
-POWERCUT
+## The power cut, old and new in turn
+
+Catching up took 5.7 s before 0.3.0, on other machines. So `power-cut-full-log` ran six times with 8,000 hosts on twelve machines, with seeds 41 to 46.
+
+| | ecf1c936 | b8dea819 |
+|---|---|---|
+| The slowest return, ms | 9,200; 9,600; 8,404 | 8,164; **13,150**; 8,563 |
+| Late returns, of 8,000 | 945; 1,120; 1,096 | 710; **3,613**; 666 |
+| The worst outbreak, ms | 8,168; 7,983; 8,004 | 6,595; **11,774**; 7,132 |
+| Calls with no answer | 3; 4; 2 | 2; **73**; 15 |
+
+**The last changes did not cause the miss,** since the program before them has it too. They had the two runs with the fewest late returns, and also the worst run by far, whose cause we did not find. The cores were over 90% busy in all six. We did not run 0.3.0, so an earlier change of this version may still be to blame.
 
 ## What stands in the way
 
 - **A host's share of a core.** A signature costs a host [over ten times its limit of 0.14 ms](../../docs/benchmarks.md#one-bug-and-thirty-among-2000-hosts). A machine with 2,000 hosts and 40% of its time then needs a second for the signature alone, besides its pulses. Engines use 85% of the hosts' time. [A true multi-signature](../decisions/two-checks.md) was rejected, and no simpler rule of priority did better.
 - **Starts.** After a power cut the cores are 88% busy, nearly half of it in the kernel, with 83 hosts to start on each.
 
-The clusters cost CLUSTERCOST core-hours.
+The clusters cost 604 core-hours: 54 for the rehearsals, 508 for the full sizes, and 42 for the power cuts.
