@@ -158,7 +158,7 @@ So the draft would share nothing there. With every piece shared, three builds of
 
 ## What is left
 
-- **Sandboxes end with their agent,** so an attack just after a detector's restart waits for one start-up. A sandbox ends when its channel closes, and nothing traces it. So a stopping agent could fork a process that holds the channels for ten seconds, and hands them to the next. But the unit would need `KillMode=process`, and a snapshot's twenty fields would become a format. We did not build it.
+- **Sandboxes end with their agent,** so an attack just after a detector's restart waits for one start-up. With 0.3 s of start-up, on three cores, such an outbreak took 0.9 to 1.1 s, against 0.30 to 0.35 when warm, four times each in turn. That is all that keeping them would gain there. A sandbox ends when its channel closes, and nothing traces it. So a stopping agent could fork a process that holds the channels for ten seconds, and hands them to the next. But the unit would need `KillMode=process`, and a snapshot's twenty fields would become a format. We did not build it.
 - **A file that builds share is [moved once](moving-builds.md#moving-a-file-once), but stored with each.** Linking the unpacked copies would change each one's time of change at every deploy, and a replay could see the count of links. Sharing the packed pieces, as hard links into a pool with holes in each build's file, needs a new format for the data folder, which 0.3.0 could not go back to. The commit "Store a large piece once, however many builds share it" has a draft, with which two builds of 200 MB took 194 MB of a host's disk, and not 385.
 - **A nominee has every live build before it accepts,** or is replaced after 2 s, and a rotation that runs out of nominees is reported as stalled. It does not wait to be warm, since a member's budget holds only a sixth of 600 builds.
 
@@ -203,3 +203,9 @@ What is left is start-ups, which were 40% of the sandboxes' time in a profile on
 ## A rotation
 
 The script now rotates the one seat beside a loop on every core, and watches for 21 s. The next member warms up and the last stops its sandboxes on the same machine, so the loops pay for both. In one run on 32 cores they kept 89% before, and 88 to 93% in each 3 s. The hypervisor took time in that run, and it is not known why they had only 89% before. [The benchmarks](../../docs/benchmarks.md#a-fleet-of-600-builds) have a later run.
+
+## What the targets came to
+
+[The final run](../../docs/benchmarks.md#a-fleet-of-600-builds) has eight reports at a time and the refund, and not the saving of rewinders. They took 1.1 and 1.4 s, so they reach every host within 2 s, and are not all confirmed within 1.
+
+A new host's disk is within its 2 GB only about half of the time. Its share is 384 MB on average, and each build is kept both packed and unpacked. In eleven runs it held 120 to 210 builds, in 1,856 to 2,225 MB, and five were over 2,000.
