@@ -108,9 +108,11 @@ def time_a_service(bench: Bench) -> None:
     bench.timed("service build", "fresh")
     bench.timed("enrol", "fresh")
     attack, check = b"R\0\1\x10", "/v1/services/fresh/check"
-    within(60, lambda: call(f"{REAL - 1}/api", "/v1/services/fresh/detections", attack)[0] in (200, 202))
+    # The stand-ins are no witnesses, so every real host reports the attack.
+    for host in range(REAL):
+        call(f"{host}/api", "/v1/services/fresh/detections", attack)
     entry = str(within(60, lambda: call(f"{REAL - 1}/api", check, attack)[1].get("entry")))
-    time_call("/v1/services/fresh/detections", attack)
+    time_call("/v1/services/fresh/detections", attack, times=5)
     time_call(check, attack)
     for path in "/v1/status", "/v1/log", "/v1/confirmed", "/v1/guarded", "/metrics":
         time_call(path)

@@ -14,7 +14,7 @@ use clap::Parser;
 use cordon_agent::setup::Secret;
 use cordon_agent::{enlarge_buffers, wall_clock};
 use cordon_host::{Census, Message, Presence};
-use cordon_ledger::{Chain, Ed25519, Fleet, HostId, Roster, Time, encode};
+use cordon_ledger::{Chain, Ed25519, HostId, Roster, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, Packet};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, setsockopt, sockopt};
 
@@ -31,13 +31,14 @@ fn main() -> Result<()> {
     let (roster, secret) = (Roster::read(std::fs::read(roster)?.into())?, &Secret::load(&key)?);
     let chain = &Chain::new(roster.into(), std::sync::Arc::new(Ed25519));
     std::thread::scope(|scope| {
-        let start = |port| scope.spawn(move || serve(chain.fleet(), secret, port));
+        let start = |port| scope.spawn(move || serve(chain, secret, port));
         let threads = Vec::from_iter(ports.into_iter().map(start));
         threads.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
     })
 }
 
-fn serve(fleet: &Fleet, secret: &Secret, port: u16) -> Result<()> {
+fn serve(chain: &Chain, secret: &Secret, port: u16) -> Result<()> {
+    let fleet = chain.fleet();
     let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))?;
     setsockopt(&socket, sockopt::BindToDevice, &"lo".into())?;
     setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
@@ -59,16 +60,17 @@ fn serve(fleet: &Fleet, secret: &Secret, port: u16) -> Result<()> {
         let (length, source) = (received.bytes, received.address.map(SocketAddrV4::from));
         if let Some(ControlMessageOwned::Ipv4PacketInfo(info)) = received.cmsgs()?.next()
             && let Some(link) = links.get_mut(&IpAddr::from(info.ipi_addr.s_addr.to_ne_bytes()))
-            && let Some((answer, source)) = answer(fleet, link, &mut buffer[..length]).zip(source)
+            && let Some((answer, source)) = answer(chain, link, &mut buffer[..length]).zip(source)
         {
             socket.send_to(&answer, source)?;
         }
     }
 }
 
-fn answer(fleet: &Fleet, link: &mut Link, datagram: &mut [u8]) -> Option<Packet> {
+fn answer(chain: &Chain, link: &mut Link, datagram: &mut [u8]) -> Option<Packet> {
+    let fleet = chain.fleet();
     let (from, question) = link.open(datagram, |peer| fleet.link_key(peer)).ok()?;
-    let presence = Presence { ready: true, ..Presence::default() };
+    let presence = Presence { ready: true, head: chain.last().1, ..Presence::default() };
     let census = || Census { version: "stand-in".into(), rows: Vec::new() };
     let answer = match Message::decode(&question?)? {
         Message::RecoveryQuery { nonce } => {
